@@ -19,6 +19,8 @@ const CHANNEL: &[&str] = &["native/channel.h", "native/channel.c", "native/outpu
 const NODE_CLONING: &[&str] = &[
     "node/napi.h",
     "node/cloning.c",
+    "node/deferred_ids.h",
+    "node/deferred_ids.c",
     "node/linking.h",
     "node/linking.c",
     "node/purity.h",
@@ -52,7 +54,10 @@ const PRELOAD: &[&str] = &[
 ];
 /// Each library's file name in `OUT_DIR`, and its sources in `runtimes/`.
 const LIBRARIES: &[(&str, &[&[&str]])] = &[
-    ("addon.node", &[&["node/napi.h", "native/trace.h", "node/addon.c"], CHANNEL]),
+    (
+        "addon.node",
+        &[&["node/napi.h", "native/trace.h", "node/addon.c", "node/v8_flags.h", "node/v8_flags.c"], CHANNEL],
+    ),
     ("cloning.node", &[NODE_CLONING, TEMPLATE]),
     ("preload.so", &[PRELOAD]),
     ("python.so", &[&["native/python.c"], PYTHON, TEMPLATE]),

@@ -6,17 +6,7 @@
 #include "../native/channel.h"
 #include "../native/trace.h"
 #include "napi.h"
-
-// v8::V8::SetFlagsFromString(const char *)
-void v8_set_flags(const char *flags) __asm__("_ZN2v82V818SetFlagsFromStringEPKc");
-
-// setV8Flags(flags) does the same as `v8.setFlagsFromString`, whose module takes 10 ms to load.
-static napi_value set_v8_flags(napi_env env, napi_call call) {
-  char flags[256] = "";
-  napi_get_value_string_utf8(env, first_argument(env, call), flags, sizeof flags, NULL);
-  v8_set_flags(flags);
-  return NULL;
-}
+#include "v8_flags.h"
 
 // checksum(text) returns a 53-bit hash, without the cost of loading `crypto`. It guards against accidents, not attacks.
 static napi_value checksum(napi_env env, napi_call call) {
@@ -74,7 +64,7 @@ static napi_value export_trace(napi_env env, napi_call call) {
 }
 
 ADDON_INIT(napi_env env, napi_value exports) {
-  export_function(env, exports, "setV8Flags", set_v8_flags);
+  export_v8_flags(env, exports);
   export_function(env, exports, "checksum", checksum);
   export_function(env, exports, "readChannel", read_channel);
   export_function(env, exports, "writeChannel", write_channel);

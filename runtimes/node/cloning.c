@@ -5,6 +5,7 @@
 #include <stdlib.h>
 
 #include "../native/template.h"
+#include "deferred_ids.h"
 #include "napi.h"
 #include "renewal.h"
 #include "threads.h"
@@ -119,6 +120,7 @@ static napi_value serve(napi_env env, napi_call call) {
   const char *log_stream = template_serve(threads_fork);
   // This comes before the threads, one of which might otherwise draw from the template's generator.
   reseed(env, call);
+  deferred_ids_fill();
   threads_restore();
   return string_value(env, log_stream);
 }

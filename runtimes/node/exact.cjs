@@ -9,12 +9,14 @@
 
 /** @type {any} Node's types leave out the loader's own functions. */
 const Module = require("node:module");
+const crypto = require("node:crypto");
 const builtIns = require("./built-ins.cjs");
 const callers = require("./callers.cjs");
 const mathRandom = require("./math-random.cjs");
 const precompile = require("./precompile.cjs");
 const renewal = require("./renewal.cjs");
 const { add: addSafePoints } = require("./safe-points.cjs");
+const tiering = require("./tiering.cjs");
 /** @type {Record<string, (...values: any[]) => any> & { CLONE_PID: number }} */
 const native = Module.createRequire(__filename)("./cloning.node");
 
@@ -62,6 +64,7 @@ exports.prepare = function (mode, callbacks) {
   native.reseed();
   removeSafePoints = addSafePoints(passSafePoint);
   watchUnseenValues();
+  deferIds();
   precompile.begin(passSafePoint);
 };
 
@@ -118,6 +121,20 @@ function watchUnseenValues() {
   }
 }
 
+/** deferred_ids.h says how. A call that Node might refuse is left to it. */
+function deferIds() {
+  const { webcrypto } = crypto;
+  for (const owner of [crypto, Object.getPrototypeOf(webcrypto)]) {
+    owner.randomUUID = new Proxy(owner.randomUUID, {
+      apply(draw, self, values) {
+        passSafePoint();
+        const isDeferred = isWatching && values.length === 0 && (owner === crypto || self === webcrypto);
+        return (isDeferred && native.deferId(`the first use of the ID from ${describePlace() ?? "its code"}`)) || apply(draw, self, values);
+      },
+    });
+  }
+}
+
 /** The line of the function's code that is running. */
 function describePlace() {
   // The function's code may be called for a stack trace, and must pass no safe point there.
@@ -153,6 +170,7 @@ function fork(reason) {
     renewal.renew();
     // This also ends any collection that is under way, and shrinks the young generation.
     native.collectGarbage();
+    tiering.delay();
     const hasOwnLogStream = ENV.AWS_LAMBDA_LOG_STREAM_NAME === FIRST_LOG_STREAM;
     for (const deadline = uptime() + PARK_TIMEOUT_S; !native.park(); ) {
       if (uptime() > deadline) runtime.refuse("it left work running on another thread");

@@ -16,6 +16,7 @@ const { EAGER_SOURCE_BYTES } = require("./precompile.cjs");
 const priming = require("./priming.cjs");
 const randomness = require("./randomness.cjs");
 const renewal = require("./renewal.cjs");
+const tiering = require("./tiering.cjs");
 
 const TESTED_NODE_VERSIONS = [20, 22, 24];
 // The main thread, V8's timer and its one helper, and the thread that waits to start the debugger.
@@ -185,6 +186,7 @@ exports.serve = async function (isBeforeImport) {
   connections.stopRecording();
   priming.end();
   unsubscribe("worker_threads", noteWorker);
+  tiering.delay();
   const logStream = native.serve();
   Object.defineProperty(process, "pid", { value: native.getPid() });
   randomness.renew(isBeforeImport);

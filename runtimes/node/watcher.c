@@ -22,6 +22,7 @@
 
 #include "../native/draws.h"
 #include "../native/internal.h"
+#include "deferred_ids.h"
 #include "linking.h"
 #include "purity.h"
 
@@ -165,6 +166,7 @@ static napi_value begin_watch(napi_env env, napi_call call) {
   first_arguments = read_strings("/proc/self/cmdline");
   first_environment = read_strings("/proc/self/environ");
   purity_init();
+  deferred_ids_begin(start_again);
   clock_observer = dlsym(RTLD_DEFAULT, "lanternfish_draw_observer");
   if (!clock_observer || !divert_getenv()) return string_value(env, "this build of Node can't be watched");
   if (prctl(PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_ON, return_from_signal, RETURN_FROM_SIGNAL_BYTES, &is_watching))
@@ -194,6 +196,7 @@ void export_watcher(napi_env env, napi_value exports) {
   export_function(env, exports, "beginWatch", begin_watch);
   export_function(env, exports, "endWatch", end_watch);
   export_function(env, exports, "restart", restart);
+  export_function(env, exports, "deferId", defer_id);
 }
 
 #else

@@ -56,6 +56,7 @@ const NODE_FILES: &[(&str, &[u8])] = &[
     source!("node/safe-points.cjs"),
     source!("node/streaming.cjs"),
     source!("node/template.cjs"),
+    source!("node/tiering.cjs"),
     ("node/addon.node", native::NODE_ADDON),
     ("node/cloning.node", native::NODE_CLONING),
 ];
