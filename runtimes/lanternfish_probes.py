@@ -80,7 +80,8 @@ def adapt_platform(platform: Any) -> None:
         programs = (f"{it or '.'}/uname" for it in os.get_exec_path())
         if os.environ is not environment or next((it for it in programs if access(it, os.F_OK)), "") != UNAME:
             return NotImplemented
-        if any(it.__code__.co_filename != STANDARD_FOLDER + "/subprocess.py" for it in steps):
+        files = {it.__code__.co_filename if type(it) is type(ask) else None for it in steps}
+        if files != {STANDARD_FOLDER + "/subprocess.py"}:
             return NotImplemented
         return native.output_of(UNAME, "-p").strip() or NotImplemented
 

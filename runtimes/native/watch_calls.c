@@ -266,6 +266,9 @@ static const char *describe(long number) {
   }
 }
 
+// By an epoll's descriptor.
+static bool has_watch[MAX_FILES];
+
 // Of the calls that can be judged by their arguments alone.
 static bool is_repeatable(long number, const long arguments[6]) {
   int first = arguments[0], second = arguments[1], third = arguments[2], fourth = arguments[3];
@@ -277,7 +280,8 @@ static bool is_repeatable(long number, const long arguments[6]) {
     case SYS_setfsuid: case SYS_setfsgid:
       return (id_t)first == (number == SYS_setfsuid ? geteuid() : getegid());
     case SYS_epoll_ctl:
-      return second == EPOLL_CTL_ADD && is_own(third);
+      // A clone would add several in another order, and so report their events in that order.
+      return second == EPOLL_CTL_ADD && is_own(third) && (unsigned)first < MAX_FILES && !has_watch[first];
     case SYS_getsockname:
       return is_own(first) && first != bound_fd;
     case SYS_mmap:
@@ -323,6 +327,8 @@ const char *try_call(long number, const long arguments[6], void (*find_stack)(st
   if (is_repeatable(number, arguments) || is_copyable_call(number, arguments)) {
     if (number == SYS_close && (int)arguments[0] == bound_fd) bound_fd = 0;
     if (number == SYS_close && (int)arguments[0] == cgroups_fd) cgroups_fd = 0;
+    if ((number == SYS_close || number == SYS_epoll_ctl) && (unsigned)arguments[0] < MAX_FILES)
+      has_watch[(unsigned)arguments[0]] = number == SYS_epoll_ctl;
     // That is how the kernel meets hidden memory.
     return (*result = call_kernel(number, arguments)) == -EFAULT ? "uses a time, an ID or a random value" : NULL;
   }
