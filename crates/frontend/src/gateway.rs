@@ -178,6 +178,9 @@ impl Gateway {
             response = foreign_errors::translate(request, response);
         }
         drop(request);
+        if response.status() == StatusCode::SERVICE_UNAVAILABLE {
+            connection.pace_refusal().await;
+        }
         // The rest of a refused body may never come, so only the refusal is kept meanwhile.
         if !response.status().is_success() && upload.memory.hold_answer(size_of(&response)) {
             upload.discard().await;

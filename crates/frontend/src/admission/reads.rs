@@ -34,6 +34,8 @@ pub(super) const HTTP2_START: &[u8] = b"PRI";
 pub struct ReadLimits {
     /// Connections that have been shed take their turns together, as `None`.
     pub(super) scheduler: Rc<FairScheduler<Option<Holder>>>,
+    /// These have a budget of their own, since they are already late.
+    pub(super) refusals: Rc<FairScheduler<Holder>>,
     pub(super) queue_memory: Rc<Budget>,
     bad_requests: RefCell<TokenBucket>,
 }
@@ -42,7 +44,12 @@ impl ReadLimits {
     pub fn start() -> Rc<Self> {
         let bad_requests = TokenBucket::new(BAD_REQUESTS_PER_S, BAD_REQUEST_BURST, Instant::now().into_std());
         let queue_memory = Budget::new(READ_QUEUE_BYTES);
-        Rc::new(Self { scheduler: FairScheduler::start(), queue_memory, bad_requests: bad_requests.into() })
+        Rc::new(Self {
+            scheduler: FairScheduler::start(),
+            refusals: FairScheduler::start(),
+            queue_memory,
+            bad_requests: bad_requests.into(),
+        })
     }
 
     /// Counts bad requests against the rate limit, and returns how long the next ones must wait.

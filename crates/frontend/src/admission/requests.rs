@@ -10,11 +10,11 @@ use std::time::Duration;
 use futures::TryFutureExt;
 use http::{StatusCode, Version};
 use model::ApiError;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::connections::{Connection, Running};
 use super::memory::{Proof, Reservation};
-use super::tuning::{HTTP1_REQUEST_COST, MAX_DEBT_DELAY, MAX_QUEUE_DELAY};
+use super::tuning::{HTTP1_REQUEST_COST, MAX_DEBT_DELAY, MAX_QUEUE_DELAY, REFUSAL_COST, REFUSAL_DELAY};
 use super::{Holder, count_shed};
 
 impl Connection {
@@ -71,7 +71,22 @@ impl Connection {
             return Ok(());
         }
         let time_left = max_delay.saturating_sub(self.reads.delay.get());
-        within(time_left, scheduler.turn(Some(holder), HTTP1_REQUEST_COST)).await
+        let began = Instant::now() - self.reads.delay.get();
+        let turn = within(time_left, scheduler.turn(Some(holder), HTTP1_REQUEST_COST)).await;
+        if turn.is_err() {
+            Box::pin(sleep_until(began + rand::random_range(REFUSAL_DELAY))).await;
+            self.pace_refusal().await;
+        }
+        turn
+    }
+
+    /// A refusal brings an HTTP/1.1 connection's next request, which is read at once. So only as many leave in one iteration of the
+    /// event loop as the next can read without delaying other tenants.
+    pub async fn pace_refusal(&self) {
+        if !self.is_http2.get() {
+            self.owes_turn.set(false);
+            Box::pin(self.reads.limits.refusals.turn(self.reads.signer.get(), REFUSAL_COST)).await;
+        }
     }
 }
 

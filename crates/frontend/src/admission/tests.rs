@@ -306,6 +306,28 @@ async fn an_http1_invoke_overtakes_a_flood_which_is_refused_in_time() {
     assert_eq!(last.unwrap_err().status, StatusCode::SERVICE_UNAVAILABLE);
 }
 
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_floods_refusals_leave_late_in_its_timeout_and_a_few_at_a_time() {
+    let mut connections = Connections::new(10_000);
+    let refused = Rc::new(std::cell::Cell::new(0));
+    for _ in 0..5000 {
+        let (connection, refused) = (connections.admit(ADDRESS).unwrap(), refused.clone());
+        spawn_local(async move {
+            let turn = connection.admit_invoke(holder(1), Duration::from_secs(1)).await;
+            refused.update(|count| count + u32::from(turn.is_err()));
+        });
+    }
+    let refused_after_an_iteration = async || spawn_local(async {}).await.map(|()| refused.get()).unwrap();
+    refused_after_an_iteration().await;
+
+    advance(Duration::from_millis(600)).await;
+    assert_eq!(refused_after_an_iteration().await, 0);
+    advance(Duration::from_millis(350)).await;
+    assert!((1..1000).contains(&refused_after_an_iteration().await));
+    tokio::time::sleep(Duration::from_millis(1)).await;
+    assert!(refused.get() > 4000);
+}
+
 /// How long it takes to read so many requests from a client that never lets up.
 async fn serve(
     (connection, mut socket): (Rc<Connection>, ScheduledSocket<DuplexStream>),

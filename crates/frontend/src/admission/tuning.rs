@@ -1,5 +1,6 @@
 //! The constants of admission control. Each applies to one serving thread.
 
+use std::ops::Range;
 use std::time::Duration;
 
 // Connections.
@@ -26,6 +27,8 @@ pub const REQUEST_COST: usize = wire::INVOKE_COST;
 /// An HTTP/1.1 request needs system calls of its own.
 pub const HTTP1_REQUEST_COST: usize = 2 * REQUEST_COST;
 pub const NEW_CONNECTION_COST: usize = REQUEST_COST;
+/// A thread that is full refuses four HTTP/1.1 invokes for each that it begins.
+pub const REFUSAL_COST: usize = HTTP1_REQUEST_COST / 4;
 pub const FRAME_COST: usize = 128;
 pub const HANDSHAKE_STEP_COST: usize = 8 * REQUEST_COST;
 /// What has waited this long for its turn is refused. An HTTP/1.1 invoke waits for half of its timeout at most.
@@ -66,5 +69,8 @@ pub const MEMORY_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The longest wait before anything is known about a request. It is less than the shortest timeout.
 pub const MAX_DEBT_DELAY: Duration = Duration::from_millis(800);
+/// An HTTP/1.1 invoke that got no turn is not told so any sooner, since its connection would bring the next at once. That bounds a
+/// thread's refusals to about 25,000 a second. The jitter keeps them from coming in waves. It is less than the shortest timeout.
+pub const REFUSAL_DELAY: Range<Duration> = Duration::from_millis(700)..Duration::from_millis(900);
 /// A tenant may have this many busy connections for each one that is not busy, so 7/8 of them if it is alone.
 pub const MAX_BUSY_PER_FREE: u64 = 7;
