@@ -33,6 +33,7 @@ gone from the tree; where it was built, its file names the commit.
 - [warm-path](warm-path.md): where a warm invoke's CPU goes, run queues for brief runs, small invokes beside large ones, and the targets that we missed.
 - [links](links.md): what carries messages between nodes, and why it is not gRPC.
 - [link-count](link-count.md): two ways to bound the number of links.
+- [full-link-thread](full-link-thread.md): why one front-end of a region answered late, and why a starved node became a successor.
 - [batching](batching.md): spacing a link's writes by its queueing delay, in place of a setting.
 - [lease-latency](lease-latency.md): an owner's long steps, busy polling, and a tail that is the machine's.
 - [serving-by-time](serving-by-time.md): why one pause collapsed an owner with many callers.

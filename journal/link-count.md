@@ -27,7 +27,7 @@ Sandboxes are simulated, and each row is one run, so small differences mean noth
 | | Routed by partition | | 12 / 311 | 55 |
 
 On one machine a link thread took about 12 µs for an invoke, and filled before the three threads that it served. So links are shared only where there are many.
-A front-end's admission control does not see a link thread's queue, which is a weakness when that is what fills.
+A front-end's admission control did not see a link thread's queue, which [made answers late](full-link-thread.md).
 
 Cells lost mainly on other grounds. They help only clients that use the right name, an operator must size each cell's front-ends for its own load, and a lost worker
 costs one partition much. Our measurement says little about them: **we ran only the routing, with two partitions, and never on many machines.** They remain the only

@@ -115,7 +115,7 @@ lanternfish-lab run region --rate 1020000 --stretch 0.5 --cases region,sale --th
 
 **Both miss the target.** With 60 workers, 82% of all the run's warm leases took under 50 ms, and two starved owners handed over, one of them in the measured half minute. The tail is ten times the network's and more,
 so the network alone does not explain it; owners had up to 29% of steal. With 1,000 the tunnels were full on front-ends and workers alike, so [the number of links](link-count.md) still limits the region on such a network.
-All but two of the late answers were from one front-end, and we did not find out why.
+All but two of the late answers were from one front-end, whose [link thread was full](full-link-thread.md).
 
 A sale on top of the first had a p99 of 709 ms. At its peak a machine with two workers lost power, and 13,359 invokes failed with it. Five seconds later the sale's owner did.
 A successor granted within about 0.5 s, but it was one of the two starved nodes, and the other replaced it 3.4 s later. 136,736 invokes were refused, and **13% of the buyers at the peak failed.**

@@ -254,3 +254,19 @@ function's timeout. The front-end's three stages are in [`admission`](../crates/
 [clients may retry the later ones](https://www.rfc-editor.org/rfc/rfc9113#section-8.7) on a new connection. Many do so by themselves.
 The front-end names that stream without waiting for a round trip, and returns the flow-control credit that the refused streams used, so that uploads under way can finish.
 A new connection that is refused may go on sending for 2 s, so that its client sees the refusal and not a reset.
+
+## Shorter iterations
+
+These are single runs of `overload --stretch 0.3` on a quiet machine. The peak itself varied by half between them.
+
+| An iteration's target | `frontend_http2`: goodput, others' p99 | `frontend_http1` |
+|---|---|---|
+| 2 ms | 84%, 38 ms | 64%, 134 ms |
+| **4 ms** | 82%, 76 ms | 66%, 180 ms |
+| 8 ms | 73%, 122 ms | 55%, 234 ms |
+| 4 ms, with a flood of ten seconds | 66%, 73 ms | 71%, 184 ms |
+
+Two milliseconds meets no further target. It would also halve the batches of every busy front-end and worker, whose cost we did not measure, so it stays at four.
+
+In a profile of the HTTP/2 flood on a busy machine, copying and allocating were the largest items, at about a fifth: all of the excess is read into cold memory, to date it.
+In the HTTP/1.1 flood, zeroing pages for its 2,000 new connections was 14%. The peak that it is compared with has 300 connections at most, which stay in the cache.

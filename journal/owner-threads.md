@@ -91,3 +91,32 @@ One run each, on a quiet machine:
 
 By then a sweep took 64 seats at a time, and a lost caller's leases were revoked 800 seats at a time: the first at once, and the rest in the next tick. Neither was timed alone.
 Searches for a victim, and the scans in `settle` and `review_levels`, still exceed 20 µs.
+
+## Bounding the long steps
+
+A planner on a thread of its own would need its own copy of 120,000 seats, and every grant would pay to keep that fresh. So planning stays on the deciding thread, in the parts of a tick.
+
+- **The sweep proposes victims.** It keeps each host's 32 cheapest seats. A start ranks one of those afresh on each of its hosts, and a small sample, in place of 1,024 seats.
+  That replaced the shorter search after a version's first. The victims are better too: the same ramp needed 21,600 starts, and 22,900 before.
+  Ranking at every sweep tripled the sweep's cost, so proposals stand until one is used. Waiting for the *first* to be used lost sandboxes that were in use.
+- **Callers' complaints are weighed only when they or the hosts change,** and not in every tick.
+- **A tick no longer rebuilds the roster,** and checks standby templates one version to a part.
+
+These are three alternating runs of `owner_steps`, without LTO, on a busy machine. The first change acts on grants, and the other two on ticks.
+
+| Step, µs | Before | After |
+|---|---|---|
+| A grant that starts a sandbox in a ramp, mean | 32, 25, 31 | 23, 17, 20 |
+| The same at a steady 100,000 a second, where there are 40 a second | 64, 42, 54 | 71, 44, 50 |
+| The same while a third of the workers are out of reach | 44, 37, 40 | 33, 41, 28 |
+| A part of a tick, p99 | 121, 85, 116 | 62, 38, 48 |
+| The same while a third are out of reach | 264, 216, 259 | 56, 71, 60 |
+| Time in such steps of over 20 µs, at the steady rate | 3.1%, 1.9%, 2.7% | 2.3%, 1.1%, 1.4% |
+
+**So the bound of 20 µs is not met.** What remains:
+
+- A grant at a new peak also orders three prewarms, and takes about 170 µs. Putting those off to the next tick would delay a sale's spares by up to 10 ms, and was not tried.
+- Two parts of each tick take 25 to 30 µs, to look at 300 hosts and at the ramps.
+- `settle` scans every seat, for 1 ms, after a limit is lowered, and `review_levels` does once in ten seconds. Both guard limits, so we did not spread them over steps.
+
+None of these sets the p99 through front-ends, which is [the run queue's](#why-a-lease-through-front-ends-is-slower-than-bare).

@@ -18,4 +18,23 @@ Open.
 connection unread [was built before](../overload.md#late-answers), and removed for the same reason. A thread can't both answer every request in time and bound what one tenant's requests cost it, if that tenant may have more connections
 than it can answer in a timeout. Closing them moves the flood to the queue of new connections, which all tenants share.
 
+**Improved:** A refusal is now held until 0.7 to 0.9 s after its request, which lowers their rate and breaks up their waves. Refusals then leave by a budget of their own, four for each invoke that begins.
+An invoke that was refused as overdue had also left its connection owing a turn, for which the next request waited until it was overdue too. These are single runs.
+
+| Connections | Design | Others' failures | Their p99, ms | Answers over a second late | Goodput |
+|---|---|---|---|---|---|
+| 10,000, on a quiet machine | As it was | 0 | 525 | 7 | 11% |
+| | Held only | 0 | 192 | 0 | 20% |
+| 19,000, there | As it was | 1,960 | | 10,129 | 6% |
+| | Held only | 1,749 | | 9,921 | 7% |
+| 10,000, on a busy machine | As it was | 0 | 617 | 579 | 8% |
+| | **Held and budgeted** | 0 | 298 | 50 | 21% |
+| 19,000, there | As it was | 773 | | 5,751 | 6% |
+| | **Held and budgeted** | 47 | | 3,537 | 12% |
+
+The price is that more answers come just after their timeout: 16,000 were late by any amount in the last row, against 11,200.
+
+**The roofline.** A core serves about 27,000 HTTP/1.1 invokes a second, and 19,000 when its connections have left the cache. A refusal makes the same calls on the client's socket. So 17,500 busy connections with a timeout of 1 s
+need most of a thread for refusals alone. Only fewer connections for each tenant would leave room, and a sale over HTTP/1.1 needs them.
+
 **Test:** `test_refusing_a_tenant_on_all_the_connections_that_it_may_have_fails_no_neighbour`, expected to fail. It showed the bug in four runs of six.
