@@ -169,15 +169,14 @@ def test_a_stopping_owner_hands_its_partitions_over(own_cluster):
 
 
 def test_a_new_authority_shuts_out_removed_nodes_and_fails_no_invoke(own_cluster, tmp_path, request):
-    cluster = own_cluster("--workers", 3, "--frontends", 3, "--partitions", 1, "--dispatchers", 2)
+    cluster = own_cluster("--workers", 3, "--frontends", 3, "--partitions", 1, "--dispatchers", 1)
     removed = shutil.copytree(cluster.dir / "credentials", tmp_path / "credentials") / "worker-2"
     shutil.copy(cluster.dir / "machine.json", tmp_path)
     cluster.cli("worker", "drain", "worker-2")
-    cluster.up("--workers", 2, "--frontends", 2, "--dispatchers", 1)
-    # The removed front-end and dispatcher keep running.
+    cluster.up("--workers", 2, "--frontends", 2)
+    # The removed front-end keeps running.
     request.addfinalizer(Cluster(tmp_path).down)
-    for name in "frontend-2", "dispatcher-1":
-        Cluster(tmp_path).cli("node", "restart", name)
+    Cluster(tmp_path).cli("node", "restart", "frontend-2")
     protocol = f"lanternfish/{cluster.status()['cluster_version']}"
     tenant = cluster.new_tenant()
     tenant.deploy()
@@ -196,6 +195,18 @@ def test_a_new_authority_shuts_out_removed_nodes_and_fails_no_invoke(own_cluster
     assert greeting(cluster.credentials("worker")) == b"+"
     assert not (cluster.dir / "secrets/next-ca.key").exists()
     tenant.deploy("after")
+
+
+def test_a_removed_dispatcher_that_still_holds_shards_holds_up_no_rollout(own_cluster, tmp_path, request):
+    cluster = own_cluster("--workers", 2, "--partitions", 1)
+    shutil.copytree(cluster.dir / "credentials", tmp_path / "credentials")
+    shutil.copy(cluster.dir / "machine.json", tmp_path)
+    cluster.up("--dispatchers", 1)
+    request.addfinalizer(Cluster(tmp_path).down)
+    Cluster(tmp_path).cli("node", "restart", "dispatcher-1")
+    eventually(lambda: cluster.metric("dispatcher", "lanternfish_event_replicas_whole") == 4 * 3)
+
+    cluster.cli("upgrade", "apply", "--timeout", 60)
 
 
 def test_a_peer_of_release_0_1_0_is_refused_in_plain_words(cluster):

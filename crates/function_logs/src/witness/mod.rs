@@ -280,7 +280,8 @@ mod tests {
 
         hear(witness, 1, 2, &[], &[]);
 
-        expect(witness, LOST_AFTER_TICKS - 1, AGREES, &[]);
+        // Only the next life falls silent, and it has no function.
+        expect(witness, LONG, AGREES, &[(SILENT, "")]);
     }
 
     #[test]
