@@ -10,3 +10,6 @@ Open. It is what [allowing such locks](partial_ofd_lock_is_refused.md) leaves.
 [the bound on their memory](byte_range_locks_escape_memory_limit.md). `/proc/locks` has them, but takes quadratic time to read.
 
 **Test:** `test_locks_no_longer_count_once_their_file_is_closed`, expected to fail.
+
+**Weighed, and not built:** Init could keep a copy of each such file, and unlock it once the tenant has none. But a lock would then outlive its `close` for every honest program. Or it could count by inode, and at the limit
+ask `F_OFD_GETLK` whether each still has any. That would do for files that still have a name, and not for deleted ones.

@@ -12,3 +12,5 @@ same signal then went through a lock on `/`, so each sandbox would need a root o
 for a file in `/tmp`, and another thread can swap the descriptor meanwhile.
 
 **Test:** `test_a_read_lock_on_a_shared_file_is_not_seen_by_another_tenant`, expected to fail.
+
+Closing this would not keep two willing tenants apart. The same files' page cache is [as good a channel](../../docs/security.md#the-threat-model).

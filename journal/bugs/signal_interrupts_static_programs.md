@@ -12,3 +12,6 @@ covers only the time after init has taken the call up; the kernel has no flag fo
 descriptor's number and not its file.
 
 **Test:** `test_a_signal_interrupts_no_call_of_a_static_program_either`, expected to fail.
+
+**Weighed, and not built:** Landlock could replace init for `bind`, and inodes of a sandbox's own for `flock`. But `connect` must stop, so that its socket can be swapped. The only stop that no signal ends is a tracer's, and then every
+signal and new thread would wait for init.
