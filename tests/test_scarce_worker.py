@@ -258,7 +258,8 @@ def test_a_large_tenants_sandboxes_do_not_keep_the_workers_last_files(own_cluste
         assert not start_run(large, lasting)
         with Hold() as passing:
             assert next(filter(None, (start_run(large, passing) for _ in range(53))), None) == 503
-            assert passing.runs >= 24
+            # Templates, mailboxes and what is kept for others take the files of up to 20.
+            assert passing.runs >= 30
         # Its version is still at work.
         eventually(lambda: cluster.metric("placement", "lanternfish_live_leases") == 1)
         assert [start_run(newcomer, lasting) for _ in range(4)] == [None] * 4
