@@ -82,7 +82,7 @@ import os, signal, time
 
 def handler(event, context):
     (start, opener), children = os.pipe(), []
-    for _ in range(120):
+    for _ in range(event.get("children", 120)):
         if not (child := os.fork()):
             os.read(start, 1)
             held = b"x" * (2 << 20)
@@ -92,7 +92,7 @@ def handler(event, context):
         os.mknod(file := "/tmp/" + event["hold"])
         while os.path.exists(file):
             time.sleep(0.02)
-    os.write(opener, bytes(120))
+    os.write(opener, bytes(len(children)))
     return sum(os.WIFSTOPPED(os.waitpid(child, os.WUNTRACED)[1]) for child in children)
 """
 BUYS = """
@@ -243,7 +243,10 @@ def test_if_they_grow_before_the_worker_looks_the_kernel_kills_only_the_hogs_pro
 
     with ThreadPoolExecutor() as pool, Hold() as others, Hold() as growth:
         # Its process is the largest, which the kernel would choose by itself.
-        spared = [cgroup_of_run(steady, others, {"mb": 50, "pause": 0.02}), cgroup_of_run(shop, growth, {})]
+        spared = [
+            cgroup_of_run(steady, others, {"mb": 50, "pause": 0.02}),
+            cgroup_of_run(shop, growth, {"children": 240}),
+        ]
         hogs = cgroup_of_run(hog, others, {"sleepers": 25})
         # Callers give up on a stopped worker, so their answers can't tell who was killed.
         cluster.signal(worker := cluster.node("worker-0"), SIGSTOP)
