@@ -338,7 +338,7 @@ def test_counts_are_exact_through_outages_failovers_and_stops(own_cluster):
 
     tenant.invoke()
     throttle()
-    for node in cluster.nodes("frontend") + cluster.nodes("worker"):
+    for node in cluster.nodes("frontend") + cluster.nodes("dispatcher") + cluster.nodes("worker"):
         cluster.cli("node", "stop", node["name"])
     cluster.down()
     assert not list(cluster.dir.glob("data/*/unsent-counts"))
