@@ -28,6 +28,7 @@ gone from the tree; where it was built, its file names the commit.
 - [release-figures](release-figures.md): the last runs of 0.2.0, and the rooflines of the targets that it misses.
 - [many-machines](many-machines.md): the whole sale and the whole region with release 0.2.0.
 - [baseline](baseline.md): the commit that gains are measured against.
+- [slab-of-calls](slab-of-calls.md): a slab with prefetching, polling for brief runs and fixed windows, none of which we kept.
 - [allocator](allocator.md): why a worker kept memory that it had freed.
 - [mailbox](mailbox.md): events and replies through shared memory, what keeps that safe, and what else the worker spends on an invoke.
 - [warm-path](warm-path.md): where a warm invoke's CPU goes, run queues for brief runs, small invokes beside large ones, and the targets that we missed.

@@ -23,6 +23,7 @@ We gave the short audit's four workers different options, never killed them, and
 
 We declined the last row, since every large payload would then fault all its pages in on the event loop. A dispatcher went from 57 to 17 MB without huge pages. Control nodes already had none.
 Front-ends and placement nodes keep theirs, because they have few threads and large, cold heaps. They get the purge each second.
+A worker's [CPU for an invoke](slab-of-calls.md) is the same without huge pages in `region`, and 0 to 6% more in `warm`.
 
 ## Loads
 

@@ -85,7 +85,7 @@ readings for thirty functions missed, and the profile showed no gain, so it now 
 took the worker from 431 to 356 µs with thirty functions (quiet, one run each), which is the most that the cache can save on that file.
 
 **We did not build a slab of calls.** Tasks are already used again, and a warm run has a channel only while it waits in a run queue. All of tokio is 8% of the worker,
-which is a quarter of the whole, so a slab could save 2% at most.
+which is a quarter of the whole, so a slab could save 2% at most. [One was built later](slab-of-calls.md).
 
 **Idle sandboxes are still sampled** for their first minute, 250 times a second at most for a whole worker. That is how one that spins between invokes gets frozen.
 The thread was 0.3% of all samples at the peak, and 1.2% with thirty functions.
