@@ -87,7 +87,8 @@ Release 0.2.0, with three Garage nodes on the same 32 cores, one run each. The f
 
 In `history`, all 6,000 tenants' counts were exact after 4.2 s. A run cost 386 ns to count, 7 to report and 45 on the control node: 0.3% of a warm invoke's 170 µs.
 
-`logs` at full size never got past its set-up, in 200 s. It uploaded 40,000 zips, and Garage took about 80 a second when we timed 2,000 on a busy machine. No line passes through a function's code, so the scenario now makes only the tenants.
+`logs` at full size never got past its set-up of 40,000 deploys, in 200 s. We blamed Garage's uploads, and had the scenario make only tenants. That run failed on its first read, which needs a function, and only after 150 s.
+So creating tenants through the API is itself slow, probably because each creation looks through all names. The scenario now deploys the 202 functions whose logs it reads, and writes the other tenants straight to etcd.
 
 A hundred versions for each of 40,000 tenants were [measured](large-catalog.md#groups-and-outlines) with `catalog_mb=8192` and `etcd_quota_mb=32768`. The default `catalog_mb` still holds about 19 each,
 since the larger one takes 4.4 GB on every control and placement node.

@@ -144,26 +144,21 @@ impl Lab {
             Limit::Tenant(limit) => (limit, limit),
             Limit::Reserved(limit) => (limit, limit.max(1000)),
         };
-        let (tenant, keys) = self.new_tenant(concurrency, spec.partition).await?;
+        // Not from the seed, which a cluster may have seen before.
+        let tenant = format!("lab-{:016x}", rand::random::<u64>());
+        let request = json!({ "name": tenant, "concurrency": concurrency, "partition": spec.partition });
+        let created =
+            self.cluster.api.call(&self.cluster.operator, "POST", "/lanternfish/v1/tenants", request).await?;
         let pool = {
             let pools = &mut self.record().pools;
             pools.push(Timeline::new(limit));
             pools.len() - 1
         };
-        let function = self.create(spec, tenant, keys, pool).await?;
+        let function = self.create(spec, tenant, serde_json::from_value(created)?, pool).await?;
         if let Limit::Reserved(limit) = function.spec.limit {
             self.reserve(&function, limit).await?;
         }
         Ok(function)
-    }
-
-    pub async fn new_tenant(&self, concurrency: u32, partition: Option<u16>) -> Result<(String, KeyPair)> {
-        // Not from the seed, which a cluster may have seen before.
-        let tenant = format!("lab-{:016x}", rand::random::<u64>());
-        let request = json!({ "name": tenant, "concurrency": concurrency, "partition": partition });
-        let created =
-            self.cluster.api.call(&self.cluster.operator, "POST", "/lanternfish/v1/tenants", request).await?;
-        Ok((tenant, serde_json::from_value(created)?))
     }
 
     /// Deploys a function that shares a tenant, and the [tenant's limit](Limit::Tenant), with another.

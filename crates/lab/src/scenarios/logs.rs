@@ -11,15 +11,16 @@ use anyhow::{Context, Result, ensure};
 use function_logs::LogSink;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use model::{KeyPair, LogContent, LogEntry, LogId, LogStream, NodeConfig, RequestId, Role};
+use model::{LogContent, LogEntry, LogId, LogStream, NodeConfig, RequestId, Role};
 use rand::prelude::*;
 use serde_json::Value;
 
 use super::scaled;
+use super::versions::new_tenant;
 use crate::clock;
 use crate::cluster::Shape;
 use crate::faults::Fault;
-use crate::functions::Spec;
+use crate::functions::{Function, Spec};
 use crate::handlers::Runtime;
 use crate::load::{Call, Pace, Stream};
 use crate::session::{Lab, Options};
@@ -27,7 +28,7 @@ use crate::stats::{self, Sample};
 
 const FUNCTIONS: usize = 40_000;
 const LINES_PER_S: f64 = 500_000.0;
-const TENANTS_AT_ONCE: usize = 64;
+const TENANTS_AT_ONCE: usize = 16;
 const SINKS: usize = 16;
 const SECONDS: f64 = 60.0;
 /// One more function prints so many lines meanwhile, with times that span an hour.
@@ -42,9 +43,7 @@ const CPU_SECONDS: &str = "process_cpu_seconds_total";
 
 struct Log {
     id: LogId,
-    /// Of the tenant, and of its function.
-    name: String,
-    keys: KeyPair,
+    function: Function,
     printed: AtomicU64,
 }
 
@@ -57,15 +56,19 @@ pub async fn run(options: &Options) -> Result<Lab> {
     if lab.was_named(ONE_CONTROL) {
         lab.inject_all([Fault::Kill("control-1".into())]).await?;
     }
-    let invoked = lab.deploy(Spec::new(Runtime::Native)).await?;
-    // A log needs a tenant, and no code.
-    let tenants = stream::iter(0..2 + scaled(FUNCTIONS, scale, 1)).map(|_| lab.new_tenant(1000, None));
-    let tenants: Vec<_> = tenants.buffer_unordered(TENANTS_AT_ONCE).try_collect().await?;
+    let wanted = 2 + scaled(FUNCTIONS, scale, 1);
+    let functions =
+        lab.deploy_all(vec![Spec::new(Runtime::Native); wanted.min(2 + CHECKED_FUNCTIONS)]).await?;
+    // A log that is never read needs only a tenant, so those borrow the others' names.
+    let etcd = catalog::Etcd::connect(&configs(Role::Control)[0]).await?;
+    let unread = stream::iter(functions.len()..wanted).map(|_| new_tenant(&etcd));
+    let unread: Vec<_> = unread.buffer_unordered(TENANTS_AT_ONCE).try_collect().await?;
     let catalog = catalog::Mirror::start(&configs(Role::Control)[0]).await?.catch_up().await?;
     let ids: rustc_hash::FxHashMap<_, _> =
         catalog.accounts.values().map(|it| (&it.tenant.name, it.tenant.log)).collect();
-    let log = |(name, keys)| Log { id: ids[&name], name, keys, printed: 0.into() };
-    let logs: Arc<[Log]> = tenants.into_iter().map(log).collect();
+    let ids = functions.iter().map(|it| ids[&it.tenant]).chain(unread.iter().map(|(tenant, _)| tenant.log));
+    let log = |(id, function)| Log { id, function, printed: 0.into() };
+    let logs: Arc<[Log]> = ids.zip(functions.iter().cycle().cloned()).map(log).collect();
     let (tailed, searched) = (&logs[0], &logs[1]);
     let connect = |(number, worker): (usize, &NodeConfig)| {
         LogSink::connect(&NodeConfig {
@@ -75,8 +78,9 @@ pub async fn run(options: &Options) -> Result<Lab> {
     };
     let sinks =
         (0..SINKS).zip(configs(Role::Worker).iter().cycle()).map(connect).collect::<Result<Vec<_>>>()?;
-    let _registrations =
-        Vec::from_iter(sinks.iter().flat_map(|sink| logs.iter().map(|log| sink.register(log.id, &log.name))));
+    let _registrations = Vec::from_iter(
+        sinks.iter().flat_map(|sink| logs.iter().map(|log| sink.register(log.id, &log.function.name))),
+    );
 
     let seconds = lab.stretched(SECONDS);
     let lines = (options.rate.unwrap_or(LINES_PER_S * scale) * seconds) as u64;
@@ -100,7 +104,7 @@ pub async fn run(options: &Options) -> Result<Lab> {
             }
         })
     });
-    let invokes = Stream::new(Pace::Closed { clients: 1, seconds }, [Call::to(&invoked)]);
+    let invokes = Stream::new(Pace::Closed { clients: 1, seconds }, [Call::to(&tailed.function)]);
     let (printed, delays, invokes) = tokio::join!(
         try_join_all(printers),
         tail(&lab, tailed, &sinks[0], seconds),
@@ -194,7 +198,7 @@ impl Log {
         let (request_id, content) = (Some(self.request(number)), LogContent::Text { level: None, text });
         sink.push(
             self.id,
-            &self.name,
+            &self.function.name,
             LogEntry { unix_ms, request_id, stream: Some(LogStream::default()), content },
         );
     }
@@ -203,8 +207,8 @@ impl Log {
     async fn count(&self, lab: &Lab, query: &str) -> Result<u64> {
         let (mut lines, mut next) = (0, Some(String::new()));
         while let Some(token) = next {
-            let path = format!("/lanternfish/v1/functions/{}/logs?{query}{token}", self.name);
-            let page = lab.cluster.api.call(&self.keys, "GET", &path, Value::Null).await?;
+            let path = format!("/lanternfish/v1/functions/{}/logs?{query}{token}", self.function.name);
+            let page = lab.cluster.api.call(&self.function.keys, "GET", &path, Value::Null).await?;
             lines += page["lines"].as_array().context("a page of the log has no lines")?.len() as u64;
             next = page["next"].as_str().map(|token| format!("&next={token}"));
         }
