@@ -2,6 +2,51 @@
 
 [audit-results](audit-results.md) has the earlier ones. All were made by models, on one machine whose 32 cores nearly always had builds, tests or other audits too.
 
+## Release 0.3.0
+
+### Starved
+
+| Commit | Run of the short audit | Load average | Result |
+|---|---|---|---|
+| 50562826 | Seed 51277, beside builds and tests | 54–318 | **5 of 46 broken** |
+| 6fd8650c | Seed 1, 100 s, likewise | 38–362 | **5 of 46 broken** |
+| 6fd8650c | The same again | 109–161 | **Stopped** after two minutes, to free the machine |
+| 9349ecc2 | Seed 37409, 150 s, with a quota of three cores for the first 160 s | 54–333 | **7 of 46 broken,** and four not tried. We expected the quota to keep the load low, wrongly |
+| 9349ecc2 | Seed 29581, only events, with the witness stopped for 5.5 s three times | 43–51 | `attempts_are_not_wasted` broke, as intended. So did two checks whose load was left out |
+
+The three whole records have 172,296 calls. **Every break in them is slowness, and none a wrong answer.**
+
+| Broken | Count | What the records show |
+|---|---|---|
+| `answered_in_time` | 4,093 | Answers up to 24 s late. The checks of their truth held |
+| `stores_and_routine_fail_nothing`, `lost_hosts_are_retried` | 23,505 | Nearly all got 503 or `OutcomeUnknown`. No refused invoke had begun |
+| `events_are_accepted` | 530 | 503. All 23,271 accepted events ran |
+| `service_goes_on` | 21 | Gaps of over 10 s |
+| `nodes_recover` | 3 | A slow repair of Garage, an etcd member that was not ready in its minute, and a move that was refused |
+| `hostile_tenants_did_their_worst` | 4 | Acts that could not be carried out |
+
+In each, every function afterwards ran and filled its limit.
+
+**Why buyers get `OutOfCapacityException`.** Under the quota 4,325 calls did, 1,844 of them buyers. The workers counted 45,262 refusals for lack of room, and evicted nothing for memory. A worker refuses
+a start that would queue for a third of its timeout, and a caller gives up at the third refusal. So our earlier guess, silent hosts, is not needed. The record of the 2,500 buyers [below](#while-it-was-being-built) is gone, so this is an inference for that run.
+
+**Starvation feeds itself.** The guards killed all of a worker's sandboxes 66 times in that run, because a starved worker had not ended a run with its lease. Its templates die too, and are built again.
+
+**Dead letters with fewer than three failures.** None of the three records' 216 was such, and the older record is gone. The stopped witness made 34. Handlers now report the time that they have left. Each of the 34 had two failures and
+one run that began with 3.998 s or more. The witness held 32 of those past their deadlines, and released two with less time than their next sleep. So those were real timeouts, rightly counted.
+
+**The short audit is not in `make test`.** Both runs that were meant to show that it is steady broke, on a full machine. Its place would be pytest's last test, since that spends its last two minutes on one test.
+
+### Checks made strict again
+
+| Check | Now |
+|---|---|
+| `nothing_leaks`, `nothing_creeps` | Every descriptor counts, and a sandbox in use is allowed three, as in 0.1.0 |
+| `nothing_leaks` | Standby templates had loosened it unnoticed. A worker began with 238 cgroups and ended with 30, so it could have leaked 240. Each populated cgroup that has gone now counts against cgroups and descriptors |
+| `nothing_leaks`, for NATS | Still 128 MB, but [after up to 400 s](bugs/idle_nats_holds_too_much_memory.md) |
+| `retries_wait` | P33 counts the wait from the failure. A run that times out while the witness is behind fails before its stamp, so 0.1.0's check [was wrong](#a-retry-that-came-early) there. 0.2.0's excused any run of 3 s. Now the handler's own deadline must have passed, and the wait counts from it. The four records above pass 0.1.0's form too |
+| `only_a_lapsed_run_is_destroyed` | Still weaker. A host can't both keep its runs without an owner and end them for P84 |
+
 ## Release 0.2.0
 
 ### On the final code
