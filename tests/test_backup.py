@@ -94,7 +94,7 @@ def test_a_backup_copies_only_code_that_its_folder_lacks_and_a_restore_needs_all
     assert "Copied 3 new" in old.cli("backup", tmp_path / "monday").stdout
     assert "Copied 0 new" in old.cli("backup", tmp_path / "tuesday").stdout
     tenant.deploy("f3", code=returning(3))
-    damaged = next(folder.iterdir())
+    damaged = next(file for file in folder.iterdir() if not file.name.startswith("history-"))
     damaged.write_bytes(damaged.read_bytes()[::-1])
     assert "Copied 2 new" in old.cli("backup", tmp_path / "wednesday").stdout
 
