@@ -1,7 +1,7 @@
 # One account for open files
 
 **The decision.** Sandboxes, templates and connections to the API are charged to their tenant in one ledger, which tenants share by the rule for seats. A start that has no files evicts
-an idle sandbox or is refused, and never meets `EMFILE`.
+an idle sandbox or is refused.
 
 ## The problem
 
@@ -21,6 +21,15 @@ A sandbox needs three files: its channel, its output and its init's pidfd. Its m
 | **Charge what is really held, and give no more mailboxes to a tenant that has over a quarter of what is free** | Over 4,600 for two sales | Chosen |
 
 A mailbox saves microseconds, which matter only to short runs. With 20,000 files a tenant has one in its first 700 or more sandboxes, and with 100,000 in its first 3,800 or more.
+
+## Results
+
+**The one run of two sales on the quiet machine was worse than before.** Only 18 log lines told of a lack of files, where there had been 10,000. But 11.6% of buyers failed, all in the hold, and at most 3,697 ran at once.
+The old rule had failed none in three runs. No other tenant failed.
+
+One cause of those 18 is known. A clone that has not been invoked holds a fourth file, the pidfd by which its pages may be recorded, and that is not counted: 56 sandboxes, of which 16 were unused, had 72 pidfds.
+Why so many buyers failed is not known. A handshake that lacks a file ends its template, and a full worker builds no other, so later starts may have been fresh ones. Or the ledger refused too soon: beside the lab's other
+tenants it has room for only about 3,900 to 4,300. A caller also gives up sooner on a lack of room than on a failed start. Letting such an invoke wait for one of its version's busy sandboxes is the next thing to try.
 
 ## What is left
 
