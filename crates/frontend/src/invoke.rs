@@ -131,7 +131,10 @@ impl Order {
 
     /// Returns when the thread has time for it.
     pub async fn admit(&self, connection: &Connection, holder: Holder) -> Result<(), ApiError> {
-        connection.admit_invoke(holder, self.timeout).await.map_err(|refusal| counted(&self.target, refusal))
+        connection
+            .admit_invoke(holder, self.timeout, self.arrived.into())
+            .await
+            .map_err(|refusal| counted(&self.target, refusal))
     }
 
     pub fn holder(&self) -> Holder {

@@ -63,7 +63,12 @@ impl Connection {
     }
 
     /// Returns when the thread has time for a synchronous invoke. One that came by HTTP/2 has had its turn.
-    pub async fn admit_invoke(&self, holder: Holder, function_timeout: Duration) -> Result<(), ApiError> {
+    pub async fn admit_invoke(
+        &self,
+        holder: Holder,
+        function_timeout: Duration,
+        arrived: Instant,
+    ) -> Result<(), ApiError> {
         let max_delay = MAX_QUEUE_DELAY.min(function_timeout / 2);
         self.owes_turn.set(false);
         let scheduler = &self.reads.limits.scheduler;
@@ -71,10 +76,9 @@ impl Connection {
             return Ok(());
         }
         let time_left = max_delay.saturating_sub(self.reads.delay.get());
-        let began = Instant::now() - self.reads.delay.get();
         let turn = within(time_left, scheduler.turn(Some(holder), HTTP1_REQUEST_COST)).await;
         if turn.is_err() {
-            Box::pin(sleep_until(began + rand::random_range(REFUSAL_DELAY))).await;
+            Box::pin(sleep_until(arrived + rand::random_range(REFUSAL_DELAY))).await;
             self.pace_refusal().await;
         }
         turn

@@ -283,7 +283,7 @@ async fn an_http1_request_is_read_at_once_even_if_the_last_was_refused() {
             socket.read_exact(&mut [0; 4]).await.unwrap();
             let _guard = RequestGuard::new(connection.clone(), Version::HTTP_11);
             connection.begin_request().await?;
-            connection.admit_invoke(holder(1), Duration::from_secs(1)).await
+            connection.admit_invoke(holder(1), Duration::from_secs(1), Instant::now()).await
         };
         _ = timeout(Duration::from_secs(1), request).await.expect("it had no answer within its timeout");
     }
@@ -294,7 +294,9 @@ async fn an_http1_invoke_overtakes_a_flood_which_is_refused_in_time() {
     let mut connections = Connections::new(10_000);
     let mut invoke = |tenant| {
         let connection = connections.admit(ADDRESS).unwrap();
-        spawn_local(async move { connection.admit_invoke(holder(tenant), Duration::from_secs(1)).await })
+        spawn_local(async move {
+            connection.admit_invoke(holder(tenant), Duration::from_secs(1), Instant::now()).await
+        })
     };
     let flood: Vec<_> = (0..5000).map(|_| invoke(1)).collect();
 
@@ -313,7 +315,7 @@ async fn a_floods_refusals_leave_late_in_its_timeout_and_a_few_at_a_time() {
     for _ in 0..5000 {
         let (connection, refused) = (connections.admit(ADDRESS).unwrap(), refused.clone());
         spawn_local(async move {
-            let turn = connection.admit_invoke(holder(1), Duration::from_secs(1)).await;
+            let turn = connection.admit_invoke(holder(1), Duration::from_secs(1), Instant::now()).await;
             refused.update(|count| count + u32::from(turn.is_err()));
         });
     }
@@ -326,6 +328,23 @@ async fn a_floods_refusals_leave_late_in_its_timeout_and_a_few_at_a_time() {
     assert!((1..1000).contains(&refused_after_an_iteration().await));
     tokio::time::sleep(Duration::from_millis(1)).await;
     assert!(refused.get() > 4000);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn an_invoke_that_lay_unread_is_still_refused_within_its_timeout() {
+    let mut connections = Connections::new(10_000);
+    let (arrived, timeout) = (Instant::now(), Duration::from_secs(1));
+    advance(Duration::from_millis(400)).await;
+    let flood = Vec::from_iter((0..5000).map(|_| {
+        let connection = connections.admit(ADDRESS).unwrap();
+        spawn_local(async move { connection.admit_invoke(holder(1), timeout, arrived).await })
+    }));
+    spawn_local(async {}).await.unwrap();
+
+    advance(Duration::from_millis(550)).await;
+
+    assert!(futures::future::join_all(flood).await.into_iter().any(|turn| turn.unwrap().is_err()));
+    assert!(arrived.elapsed() < timeout, "{:?}", arrived.elapsed());
 }
 
 /// How long it takes to read so many requests from a client that never lets up.
