@@ -32,7 +32,7 @@ It served workers, HTTP/2 streams and, without prefetching, the lab's generator.
 | The slab | 34.3 | 28.6 | 9.8 |
 | The slab, prefetching two calls ahead | 33.6, 33.7 | 28.6, 28.5 | 9.6, 9.8 |
 
-**A wrong guess.** We expected prefetching to save a front-end 6%. Only the generator clearly gained. But these loops were about 70% busy, where [coalescing](coalescing.md) spends a saving on
+**A wrong guess.** We expected prefetching to save a front-end 6%. Only the generator clearly gained. But these loops were 70 to 90% busy, where [coalescing](coalescing.md) spends a saving on
 a shorter window, so a small gain could hide. The added p99 shows little of one: 10.2 to 11.8 ms with the slab, and 11.7 to 14.3 without, apart from one run's 167. We did not run the slab at the peak.
 
 ## Polling and windows
