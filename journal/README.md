@@ -51,6 +51,7 @@ gone from the tree; where it was built, its file names the commit.
 - [kernel-locks](kernel-locks.md): keeping cores idle beside a tenant that burns everything, and tenants off the cgroup lock.
 - [cpu-quotas](cpu-quotas.md): one rule for CPU, forks side by side, gradual alias moves, and a machine's first sale.
 - [memory-grants](memory-grants.md): limits that add up, at which a tenant waits.
+- [starts-made-ahead](starts-made-ahead.md): why no stock of cgroups or clones is kept, and why a quota also limits starts.
 - [start-bottlenecks](start-bottlenecks.md): why event loops have no real-time priority, and why a step is limited by the cgroup mutex.
 - [open-files](open-files.md): one account for the files that a worker holds for its tenants.
 - [neighbours](neighbours.md): the last ways to take a neighbour's CPU, memory and pids.

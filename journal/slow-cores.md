@@ -34,7 +34,7 @@ Each row is one run of `onsale --checkout python --variant hostile --stretch 0.3
 ## What to try next
 
 The hog had 20 clones under way for most of the ramp, nearly as many as the sale. A throttled tenant's starts take no permit from others, and its clones' inits are built outside its quota, so they compete for the same locks.
-Limiting a throttled tenant's concurrent starts would break no promise. It was not measured.
+Limiting a throttled tenant's concurrent starts breaks no promise. [It helped, but is no cure](starts-made-ahead.md).
 
 Cutting a hog below its share while a neighbour's clones queue would break one. A template can stall its own clones, so any tenant could then take another's share.
 

@@ -59,5 +59,5 @@ A p99 of 300 needs about 1,150. These steps lasted 2 s, on the second machine, a
 | Clones never moved, which bounds what being born in place could gain | 0.3 | 445 | The real thing needs `ptrace` and a new security boundary |
 | One CPU cgroup for all of a template's clones | | None | The prototype was broken, and most buyers failed |
 
-Against the quiet 590, each of the two winners gains at most a quarter, and neither reaches 300. Namespaces made ahead were not built: all waits for the network's lock came to 1.4 ms of a start's 25.
+Against the quiet 590, each of the two winners gains at most a quarter, and neither reaches 300. Namespaces were [made ahead later](starts-made-ahead.md). Here all waits for the network's lock came to 1.4 ms of a start's 25.
 Cgroup v2 takes the mutex three times and not twelve, so it may have both gains already. We had no such machine of this size, and that is the next thing to measure.
