@@ -41,9 +41,7 @@ pub use account::{Account, Accounts};
 pub use init::{AccountKey, Greeting, enter_if_helper};
 pub use launch::Folders;
 pub use log_writer::LogWriter;
-pub use machine::{
-    Blank, MAX_DESCRIPTORS_PER_MAILBOX, Machine, StartError, clean_up, descriptors_per_sandbox,
-};
+pub use machine::{Blank, Machine, StartError, clean_up, descriptors_per_sandbox};
 pub use monitor::Monitor;
 pub use network_grants::NetworkGrants;
 pub use response_stream::{OutputWaits, ResponseSink};

@@ -407,13 +407,10 @@ pub fn clean_up(data_dir: &Path) -> anyhow::Result<()> {
     state_dir(data_dir).canonicalize().map_or(Ok(()), |dir| cgroup::remove_recorded(&dir))
 }
 
-/// Its doorbell, and its file until that is sealed.
-pub const MAX_DESCRIPTORS_PER_MAILBOX: u64 = 2;
-
-/// How many of the worker's open files a sandbox takes, apart from its mailbox. Without root, those include its network's figures.
+/// How many of the worker's open files a sandbox takes at most, which is while it is offered a mailbox.
+/// Without root, those include its network's figures.
 pub fn descriptors_per_sandbox() -> u64 {
-    static COUNT: OnceLock<u64> = OnceLock::new();
-    *COUNT.get_or_init(|| if init::can_give_out_user_ids() { 3 } else { 5 })
+    if init::can_give_out_user_ids() { 5 } else { 7 }
 }
 
 fn listen_on_loopback() -> io::Result<TcpListener> {

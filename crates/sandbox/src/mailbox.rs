@@ -158,14 +158,6 @@ impl Mailbox {
         rung.is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
     }
 
-    pub fn descriptors(&self) -> u64 {
-        match self.state {
-            State::Unavailable => 0,
-            State::Open(_) | State::Declined(_) => 1,
-            _ => crate::MAX_DESCRIPTORS_PER_MAILBOX,
-        }
-    }
-
     /// The tenant can ring it from the offer on, whether or not it accepts.
     fn doorbell(&self) -> Option<&AsyncFd<OwnedFd>> {
         match &self.state {

@@ -387,16 +387,6 @@ impl Sandbox {
         self.mailbox = (!self.has_extensions).then(|| Mailbox::new(self.init.clone(), group));
     }
 
-    /// Before its first invoke. All its events and replies then go through its init.
-    pub fn forgo_mailbox(&mut self) {
-        self.mailbox = None;
-    }
-
-    /// The most of the worker's open files that it will hold from now on.
-    pub fn descriptors(&self) -> u64 {
-        crate::descriptors_per_sandbox() + self.mailbox.as_ref().map_or(0, Mailbox::descriptors)
-    }
-
     pub(crate) fn set_recorder(&mut self, recorder: Recorder) {
         self.recorder = Some(recorder);
     }

@@ -5,7 +5,6 @@
 //! which sandbox is started next, `waiters` when an invoke has waited too long, `templates` which versions are cloned,
 //! and `memory` what is evicted.
 
-mod files;
 mod hosts;
 mod ledger;
 mod memory;

@@ -80,7 +80,7 @@ struct Overprovisioned {
 }
 
 /// A process that no invoke is using or waiting for.
-pub(crate) type Candidate = budget::Candidate<SandboxId>;
+type Candidate = budget::Candidate<SandboxId>;
 
 impl Memory {
     pub fn admits(&self, tenant: TenantId) -> bool {
@@ -198,6 +198,22 @@ impl Scheduler {
         }
     }
 
+    /// For a worker that can hold fewer sandboxes than it has seats, so that its owners would evict too late.
+    pub fn evict_beyond(&mut self, most: u64, now: Time, out: &mut Vec<WorkerEffect>) {
+        let excess = (self.ledger.processes().len() as u64).saturating_sub(most);
+        if excess == 0 {
+            return;
+        }
+        let mut held = Table::<TenantId, u64>::default();
+        for process in self.ledger.processes().values() {
+            *held.entry(process.tenant).or_default() += 1;
+        }
+        let mut candidates = self.eviction_candidates();
+        candidates.iter_mut().for_each(|it| it.item.size = 1);
+        budget::line_up(&mut candidates, |tenant| held[&tenant]);
+        self.make_room_for_starts(excess, candidates, Shares::new(held.values().copied(), most), now, out);
+    }
+
     /// Returns how many bytes were freed. Memory grows without anybody asking for it, so it is freed as if for a tenant
     /// that holds exactly its fair share. That spares what a tenant within its share is using.
     fn evict(&mut self, shortfall: u64, shares: Shares, now: Time, out: &mut Vec<WorkerEffect>) -> u64 {
@@ -215,7 +231,7 @@ impl Scheduler {
         victims
     }
 
-    pub(crate) fn evict_in_turn(
+    fn evict_in_turn(
         &mut self,
         victims: Vec<(Rank, Candidate)>,
         shortfall: u64,
@@ -238,7 +254,7 @@ impl Scheduler {
 
     /// Returns how much was freed. Nothing is short yet, so it takes only what is unused or borrowed, and nothing from a
     /// version that is at work, which would start another in its place.
-    pub(crate) fn make_room_for_starts(
+    fn make_room_for_starts(
         &mut self,
         lacking: u64,
         candidates: Vec<Candidate>,
@@ -247,14 +263,12 @@ impl Scheduler {
         out: &mut Vec<WorkerEffect>,
     ) -> u64 {
         let mut victims = Self::victims(candidates, shares, now);
-        victims.retain(|(rank, it)| self.is_surplus(*rank, it));
+        victims.retain(|(rank, it)| {
+            let pool = &self.pools[&self.ledger.processes()[&it.id].version];
+            let is_at_work = pool.busy + pool.starts() > 0 || pool.template.building().is_some();
+            rank.class <= Class::BorrowedInUse && !it.item.is_provisioned && !is_at_work
+        });
         self.evict_in_turn(victims, lacking, now, out)
-    }
-
-    pub(crate) fn is_surplus(&self, rank: Rank, candidate: &Candidate) -> bool {
-        let pool = &self.pools[&self.ledger.processes()[&candidate.id].version];
-        let is_at_work = pool.busy + pool.starts() > 0 || pool.template.building().is_some();
-        rank.class <= Class::BorrowedInUse && !candidate.item.is_provisioned && !is_at_work
     }
 
     /// A tenant within its fair share is never refused, since room can be made for it at the cost of larger ones.
@@ -280,7 +294,7 @@ impl Scheduler {
         items.filter(|item| item.is_unused(now)).map(|item| item.size).sum()
     }
 
-    pub(crate) fn eviction_candidates(&self) -> Vec<Candidate> {
+    fn eviction_candidates(&self) -> Vec<Candidate> {
         let pinned = self.memory.pinned_by_version();
         let mut candidates = Vec::new();
         for (version, pool) in self.pools.iter() {

@@ -24,7 +24,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 use wire::{Identity, Stream};
 
-use crate::descriptors::{Files, Quota};
+use crate::descriptors::Quota;
 
 /// The size of each of a connection's four socket buffers. The kernel would otherwise let them grow to megabytes.
 const BUFFER_BYTES: usize = 64 << 10;
@@ -42,7 +42,6 @@ pub fn start(
     identity: Identity,
     frontends: Frontends,
     share: FairShare,
-    files: Arc<Files>,
 ) -> io::Result<()> {
     let (listener, accounts) = (machine.api_listener()?, machine.accounts().clone());
     let grants = machine.network_grants().clone();
@@ -53,8 +52,7 @@ pub fn start(
     sockopt::set_socket_linger(&listener, Some(Duration::ZERO))?;
     let serve = async move || {
         let listener = TcpListener::from_std(listener).expect("an event loop is running");
-        let relay =
-            Rc::new(Relay { identity, frontends, accounts, grants, connections: Quota::new(share), files });
+        let relay = Rc::new(Relay { identity, frontends, accounts, grants, connections: Quota::new(share) });
         loop {
             match listener.accept().await {
                 Ok((socket, _)) => drop(tokio::task::spawn_local(relay.clone().serve(socket))),
@@ -72,7 +70,6 @@ struct Relay {
     accounts: Accounts,
     grants: Arc<NetworkGrants>,
     connections: Quota,
-    files: Arc<Files>,
 }
 
 impl Relay {
@@ -96,8 +93,8 @@ impl Relay {
                 tracing::debug!(%tenant, %error, "an init's connection failed");
             }
         };
-        let is_admitted = match self.connections.take(tenant).zip(self.files.take_for_connection(tenant)) {
-            Some(_permits) => account.hold(4 * BUFFER_BYTES as u32, in_turn).await,
+        let is_admitted = match self.connections.take(tenant) {
+            Some(_permit) => account.hold(4 * BUFFER_BYTES as u32, in_turn).await,
             None => false,
         };
         metrics::counter!("lanternfish_api_connections_refused_total").increment((!is_admitted).into());

@@ -5,13 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use model::{Version, VersionId};
-use protocol::Refusal;
 use scheduler::{SandboxId, StartError};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
 use crate::backend::{Backend, Monitor, Sandbox, Template};
-use crate::descriptors::SANDBOXES_PER_TEMPLATE;
 use crate::effects::Body;
 use crate::{Worker, now};
 
@@ -35,7 +33,6 @@ impl<B: Backend> Worker<B> {
         let start = async |code| {
             let on_init = |monitor| self.init_began(id, monitor);
             let cause = self.state.borrow().request_awaiting(version.id, id);
-            self.find_files(id, &version, 1, cause.is_some())?;
             let sandbox = self.backend.start(&version, code, template.as_deref(), cause, on_init).await?;
             Ok((sandbox.monitor(), Body::Idle(Box::new(sandbox))))
         };
@@ -46,27 +43,11 @@ impl<B: Backend> Worker<B> {
         let build = async |code| {
             let on_init = |monitor| self.init_began(id, monitor);
             let cause = self.state.borrow().request_awaiting(version.id, id);
-            self.find_files(id, &version, SANDBOXES_PER_TEMPLATE, false)?;
             let template = self.backend.build_template(&version, code, cause, on_init).await?;
             self.state.borrow_mut().scheduler.set_template_notes(version.id, template.notes());
             Ok((template.monitor(), Body::Template(Rc::new(template))))
         };
         self.run_start(id, &version, "template", build).await;
-    }
-
-    /// A start that the worker has no open files for takes those of idle sandboxes, or is refused.
-    fn find_files(
-        self: &Rc<Self>,
-        id: SandboxId,
-        version: &Version,
-        sandboxes: u64,
-        is_awaited: bool,
-    ) -> Result<(), StartError> {
-        let has_room = self.backend.has_files_for(version.tenant, sandboxes)
-            || self.schedule(|scheduler, now, out| {
-                scheduler.evict_for_start(id, sandboxes, is_awaited, now, out)
-            });
-        has_room.then_some(()).ok_or(StartError::Platform(Refusal::NoRoom))
     }
 
     async fn run_start(

@@ -54,10 +54,9 @@ impl<B: Backend> Worker<B> {
     }
 
     async fn keep_files_free(self: Rc<Self>) {
+        let Some(most) = self.backend.max_sandboxes() else { return };
         loop {
-            if let excess @ 1.. = self.backend.excess_sandboxes() {
-                self.schedule(|scheduler, now, out| scheduler.evict_excess(excess, now, out));
-            }
+            self.schedule(|scheduler, now, out| scheduler.evict_beyond(most, now, out));
             sleep(EVICTION_INTERVAL).await;
         }
     }

@@ -1,6 +1,5 @@
 //! A worker's scheduler by itself. The rig checks after every step that the seats match the pools.
 
-mod files;
 mod memory;
 mod pool;
 mod rig;

@@ -114,14 +114,9 @@ pub trait Backend: 'static {
     /// sandboxes' figures, if they were just measured. It tells their memory from the caches that dead ones have left.
     fn memory(&self, payload_bytes: u64, accounted: Option<u64>) -> Option<MemoryReading>;
 
-    /// Whether the tenant may have the open files that so many more sandboxes take.
-    fn has_files_for(&self, _tenant: model::TenantId, _sandboxes: u64) -> bool {
-        true
-    }
-
-    /// How many sandboxes should go, so that there are plenty of open files.
-    fn excess_sandboxes(&self) -> u64 {
-        0
+    /// How many sandboxes it has open files for, if those are fewer than its seats.
+    fn max_sandboxes(&self) -> Option<u64> {
+        None
     }
 
     /// What one tenant must give up, while the machine is short of pids.

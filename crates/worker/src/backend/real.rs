@@ -23,7 +23,7 @@ use scheduler::{MemoryReading, StartError};
 use super::{Backend, Monitor, Sandbox, Template};
 use crate::api_relay;
 use crate::code::{self, Cache, Relay, Run, Unpacked};
-use crate::descriptors::{Budget, Files, HeldFiles, Permit, SANDBOXES_PER_TEMPLATE, TemplateQuota};
+use crate::descriptors::{Budget, Permit, TemplateQuota};
 use crate::runtimes::Runtimes;
 
 const SPARES: usize = 8;
@@ -34,7 +34,7 @@ const START_BYTES: u64 = 16 << 20;
 const MAX_START_ROOM: u64 = 128 << 20;
 
 pub struct Real {
-    files: Arc<Files>,
+    max_sandboxes: Option<u64>,
     machine: Machine,
     runtimes: Rc<Runtimes>,
     code: Rc<Cache<Arc<Relay>>>,
@@ -59,7 +59,6 @@ pub struct Code {
 pub struct Process {
     sandbox: sandbox::Sandbox,
     code: Code,
-    files: HeldFiles,
 }
 
 pub struct TemplateProcess {
@@ -68,7 +67,6 @@ pub struct TemplateProcess {
     /// Why it is not `SnapStart`'s, though its version has asked for that.
     obstacles: Option<String>,
     _permit: Permit,
-    _files: HeldFiles,
 }
 
 impl Real {
@@ -79,13 +77,7 @@ impl Real {
         code::start_threads();
         let budget = Budget::of(config);
         let frontends = Arc::new(Mutex::new(config.topology.addresses(Role::Frontend).into_iter().collect()));
-        api_relay::start(
-            &machine,
-            identity.clone(),
-            frontends.clone(),
-            budget.api_connections,
-            budget.files.clone(),
-        )?;
+        api_relay::start(&machine, identity.clone(), frontends.clone(), budget.api_connections)?;
         let cores = std::thread::available_parallelism()?.get() / config.workers_on_machine();
         let cache_limit = config.settings.code_cache_mb << 20;
         let cache_root = config.data_dir.join("code");
@@ -93,7 +85,7 @@ impl Real {
         tokio::spawn(store.clone().keep_probing());
         let relay = Relay::new(store.clone(), identity.clone(), config, cache_root.clone());
         Ok(Self {
-            files: budget.files,
+            max_sandboxes: budget.sandboxes,
             runtimes: Runtimes::open(config, machine.clone(), relay.clone())?,
             store,
             code: Cache::open(cache_root, cache_limit, machine.memory().total, cores, relay.clone())?,
@@ -199,13 +191,6 @@ impl Backend for Real {
         on_init: impl Fn(Self::Monitor),
     ) -> Result<Process, StartError> {
         let _run = template.map_or(&code, |template| &template.code).note_run();
-        let mut files = self.files.hold_for(version.tenant, 1);
-        let finish = |mut sandbox: sandbox::Sandbox, code| {
-            if !files.add_mailbox() {
-                sandbox.forgo_mailbox();
-            }
-            Process { sandbox, code, files }
-        };
         // A clone has its template's mounts, whatever has been fetched since.
         if let Some(TemplateProcess { template, code, .. }) = template {
             if code.is_recalled() {
@@ -217,7 +202,9 @@ impl Backend for Real {
                 None => template.prewarm_clone(log, on_init).await,
             };
             return match started {
-                Ok(sandbox) => Ok(self.when_registered(version, finish(sandbox, code.clone())).await),
+                Ok(sandbox) => {
+                    Ok(self.when_registered(version, Process { sandbox, code: code.clone() }).await)
+                }
                 Err(sandbox::StartError::Platform(error)) if !template.is_usable() => {
                     tracing::info!("a template can make no more clones: {error:#}");
                     let reason = template.not_cloneable_reason();
@@ -232,7 +219,7 @@ impl Backend for Real {
             blank.start(version, code.folders(), self.log_for(version, cause)).await
         };
         match start.await {
-            Ok(sandbox) => Ok(self.when_registered(version, finish(sandbox, code)).await),
+            Ok(sandbox) => Ok(self.when_registered(version, Process { sandbox, code }).await),
             Err(error) => Err(self.start_error(version, error).await),
         }
     }
@@ -244,7 +231,6 @@ impl Backend for Real {
         cause: Option<RequestId>,
         on_init: impl Fn(Self::Monitor),
     ) -> Result<TemplateProcess, StartError> {
-        let _files = self.files.hold_for(version.tenant, SANDBOXES_PER_TEMPLATE);
         // A template keeps its code for long, so unlike a start it waits for the bytecode.
         let bytecode =
             version.compiled.iter().filter_map(|it| it.zip).map(|zip| self.code.get(version.tenant, zip));
@@ -267,7 +253,7 @@ impl Backend for Real {
             built = Ok(exact);
         }
         match built {
-            Ok(template) => Ok(TemplateProcess { template, code, obstacles, _permit: permit, _files }),
+            Ok(template) => Ok(TemplateProcess { template, code, obstacles, _permit: permit }),
             Err(TemplateError::NotCloneable(reason)) => Err(self.not_cloneable(version, reason)),
             Err(TemplateError::Start(error)) => Err(self.start_error(version, error).await),
         }
@@ -390,12 +376,8 @@ impl Backend for Real {
         self.machine.pid_reclaim()
     }
 
-    fn has_files_for(&self, tenant: TenantId, sandboxes: u64) -> bool {
-        self.files.has_room_for(tenant, sandboxes)
-    }
-
-    fn excess_sandboxes(&self) -> u64 {
-        self.files.excess_sandboxes()
+    fn max_sandboxes(&self) -> Option<u64> {
+        self.max_sandboxes
     }
 
     fn machine_memory(&self) -> Option<MemoryReading> {
@@ -455,8 +437,6 @@ impl Sandbox for Process {
     }
 
     fn is_usable(&mut self) -> bool {
-        // The last run may have taken its mailbox a step further.
-        self.files.set(self.sandbox.descriptors());
         self.sandbox.is_usable() && !self.code.is_recalled()
     }
 
@@ -472,7 +452,7 @@ impl Sandbox for Process {
         let shutdown = self.sandbox.shut_down()?;
         Some(async move {
             shutdown.await;
-            drop((self.code, self.files));
+            drop(self.code);
         })
     }
 }
