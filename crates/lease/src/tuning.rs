@@ -78,7 +78,9 @@ pub const MIN_SEATS_FOR_PROPOSALS: usize = 4000;
 // Prewarming and provisioned concurrency.
 
 /// A rising version is kept as many spare sandboxes as its concurrency rose in about this long.
-pub const PREWARM_LEAD: Duration = ms(500);
+pub const PREWARM_LEAD: Duration = ms(1000);
+/// A spare is not ordered from a host whose queue of starts is this long.
+pub const MAX_PREWARM_WAIT: Duration = ms(500);
 /// Up to this many concurrent runs are not taken for a ramp.
 pub const MIN_RAMP: u32 = 3;
 /// A ramp is forgotten when its concurrency has reached no new peak for this long.
@@ -174,6 +176,6 @@ const _: () = {
     // A clone on a full host must be preferred to building a template on one that has room.
     assert!(EVICTION_COST.as_millis() < TEMPLATE_BUILD_TIME.as_millis());
     assert!(IN_USE_FOR.as_millis() < UNUSED_AFTER.as_millis());
-    // A prewarm must be able to wait out the lead that it is meant to have.
-    assert!(PREWARM_LEAD.as_millis() < UNCLAIMED_START_TIMEOUT.as_millis());
+    // A prewarm must be able to wait out the queue that it may join.
+    assert!(MAX_PREWARM_WAIT.as_millis() < UNCLAIMED_START_TIMEOUT.as_millis());
 };

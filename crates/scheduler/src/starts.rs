@@ -305,8 +305,15 @@ impl Scheduler {
         match pool.template {
             // Prewarms wait to be cloned. Invokes do not wait, because the build may be slow or may fail.
             Template::Building { .. } if pool.version.snap_start && !pool.is_awaited() => None,
-            _ => (!pool.queued.is_empty()).then_some(Job::Sandbox),
+            _ if pool.is_awaited() => pool.queued.front().map(|_| Job::Sandbox),
+            _ => (pool.queued.front()?.is_provisioned || self.may_prewarm(pool)).then_some(Job::Sandbox),
         }
+    }
+
+    /// Paces spares, which are ordered in bursts: they get permits in proportion to how many of them are still missing.
+    /// All at once, they would take every core from the invokes that are running.
+    fn may_prewarm(&self, pool: &SandboxPool) -> bool {
+        pool.starting.len() * (pool.starts() + pool.idle.len()) < self.ledger.permits() * pool.starts()
     }
 
     /// If fewer starts than waiting invokes are left, the invoke that has waited longest gets the error.

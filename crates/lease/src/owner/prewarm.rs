@@ -86,8 +86,8 @@ impl Owner {
         let Some(rise) = self.prewarmer.note_peak(version, stock.running, cold, context.now) else { return };
         let Ok(startable) = self.resolve(acquire).map(|resolved| resolved.startable()) else { return };
         if stock.running.is_multiple_of(RUNS_PER_TEMPLATE) {
-            // A template takes about twice as long to build as the rise is measured over.
-            self.scale_out_templates(&startable, stock.running + 2 * rise, context);
+            // A template takes about as long to build as the rise is measured over.
+            self.scale_out_templates(&startable, stock.running + rise, context);
         }
         // Spares are capped at a third of the concurrency, because a single burst looks like a steep ramp.
         let spares = rise.min(stock.running / 3 + MIN_RAMP);
@@ -119,8 +119,8 @@ impl Owner {
             let fit = |index: MemberIndex, spread| {
                 let has_template = self.members[index].worker.is_some_and(|worker| holders.contains(&worker));
                 // A ramp's spare is of no use late. A provisioned sandbox is, and it gets its tenant's turn at a permit.
-                let is_in_time =
-                    purpose == Purpose::Provisioning || self.start_wait(index, version.tenant) < PREWARM_LEAD;
+                let is_in_time = purpose == Purpose::Provisioning
+                    || self.start_wait(index, version.tenant) < MAX_PREWARM_WAIT;
                 (has_template || !needs_template) && is_in_time && self.takes_prewarm(index, version, spread)
             };
             let within = |spread| {

@@ -52,6 +52,23 @@ fn a_new_version_gets_the_next_permit_behind_its_tenants_stampede_of_which_none_
 }
 
 #[test]
+fn the_last_few_spares_start_one_at_a_time_unless_they_are_provisioned() {
+    for (is_provisioned, at_once) in [(false, 1), (true, 2)] {
+        let (mut rig, checkout) = (Rig::new(), version(1, 1));
+        for seat in 0..10 {
+            rig.prewarm(seat, &checkout, is_provisioned);
+            rig.end_start(0, Ok(MB));
+        }
+
+        (10..12).for_each(|seat| rig.prewarm(seat, &checkout, is_provisioned));
+        assert_eq!(rig.starts.len(), at_once);
+
+        rig.end_start(0, Ok(MB));
+        assert_eq!(rig.starts.len(), 1);
+    }
+}
+
+#[test]
 fn a_start_that_an_invoke_waits_for_goes_before_a_prewarm() {
     let mut rig = Rig::new();
     (0..10).for_each(|seat| rig.prewarm(seat, &version(1, 1), false));
