@@ -99,6 +99,7 @@ gone from the tree; where it was built, its file names the commit.
 - [work-for-sandboxes](work-for-sandboxes.md): charging a tenant for the worker's time, memory and descriptors that its sandboxes use.
 - [node-clones](node-clones.md): forking Node with its threads, and sharing its compiled code.
 - [exact-node](exact-node.md): sharing the part of a Node import that is the same in every process.
+- [first-invokes](first-invokes.md): what a Node clone's first invoke costs, and the pacing of prewarms.
 - [later-forks](later-forks.md): the kinds of step that ended real imports' sharing.
 - [class-archives](class-archives.md): AppCDS for each Java version.
 - [sockets-and-threads](sockets-and-threads.md): cloning functions whose libraries connect or start threads during init.

@@ -72,3 +72,31 @@ Prefetching the working set for awaited clones too made that 103, 103 and 101; i
 
 Thirty new Python set-ups and fifteen for Node were chosen blind. **20 in Python and 12 in Node started in a fifth of the CPU.** The rules for logged lines, counters and `os.tmpdir()` were added afterwards, and made that 23 and 13.
 Three more in Python pass by the figures, but are not counted: `start_costs` seems to overstate ordinary starts for all but its first handler. All packages shared one folder, so some loaded optional ones.
+
+## More kinds, after 0.2.0
+
+78 Python set-ups, many of them with native code, showed what else ends the sharing. 42 started in a fifth of a fresh process's CPU, and 53 do now. These are ms of CPU, in single starts on a busy machine.
+
+| Kind of step | Met in | How it is shared | Before | After |
+|---|---|---|---|---|
+| An eventfd, a pair of sockets, an epoll with one watch | gRPC, so Google's clients; a new event loop | Each clone gets a copy | 226 | 7 |
+| A reading of the clock that is thrown away | `get_clock_info`, `readline`, and `tzset`, whose year each clone checks | It is allowed | 172, with the row above | 7 |
+| numpy's shared generator | pandas | It is replaced by one whose seed and state are hidden. Tried with numpy 1.23 to 2.6 | 125 | 7 |
+| libxml2's hash seed | lxml | It is shared, as Python's is | 174 | 7 |
+| `uname -p` | `platform.platform()`, so Azure's clients | The template runs the image's own | 131 | 9 |
+| A date in a long text | numpy's `f2py`, so scipy | It is deferred | 510 | 95 |
+| One random byte | passlib | The same | 61 | 8 |
+
+The other 25 compute with a time or a draw (loguru, Celery, SymPy, joblib), read a clock in native code (pyarrow, `regex`), may run `RDRAND` unseen (DuckDB, OpenCV, Polars), start threads, or ask about the machine. No rule for a kind was found for those.
+
+**Then 30 were chosen blind, and 26 started in a fifth of the CPU.** A model that had not seen the rules or the 78 chose them, though most of its packages are among those. **0.2.0's rules pass 25 of the same 30,** so this set is easier than the earlier one, and only lxml's rule shows in it.
+pyarrow, Polars, scikit-learn and Snowflake fail. Each had its own folder with bytecode, and its own run of `start_costs`, with the median of three starts in Python 3.13.
+In all 30, five clones had the same modules and kinds of globals as five fresh processes, and no draw repeated. A review then tightened the rules for epolls and `uname`, and the set was not run again.
+
+## Deleting `SnapStart`'s patterns, tried
+
+With Python's two lists emptied, 4 of 12 set-ups kept `SnapStart`, where 9 had. boto3, PynamoDB, pandas, loguru and `rich` lost it, and so would lose their hooks. No pattern is replaced by exact forking:
+
+- **Those for an import** keep a version's hooks running. Hooks have effects and come after the import, so the watch would have to end before them, and a deferred value would be needed in the template.
+- **The others are for priming calls,** which sign and send requests. No exact template makes those.
+- **Node's are nearly all for numbers,** which V8 can't defer.

@@ -65,7 +65,7 @@ and on a full machine that takes several times as long. These runs were on a hos
 | At most eight prewarms at once | 89 | 694 |
 | Prewarms get permits in proportion to the spares that are missing, and lead by 1.5 s | 121 | 585 |
 
-The last option, with a lead of 1 s, gave Node's checkout 28 where others gave 36 to 47, and Python's 14.8 with no gain for bystanders. It had no run of the old rule beside it, so it was not kept. It is worth three pairs.
+The last option, with a lead of 1 s, gave Node's checkout 28 where others gave 36 to 47, and Python's 14.8 with no gain for bystanders. It had no run of the old rule beside it, so it was not kept. [Three pairs](first-invokes.md#sales) later made it the rule.
 
 ## Sales in a row, with 20,000 open files
 
