@@ -229,7 +229,7 @@ pub const CLAUSES: &[Clause] = &[
         "«self.leader_lease.has_proof(context.now)»", "true"),
     clause("renew-only-when-alone", "a_successor_that_is_not_alone_renews", "lease/src/owner/hearing.rs",
         "«self.leader_lease.alone_for(context.now).is_some()»", "true"),
-    clause("renew-for-one-term", ZONE_SEEDS, "lease/src/owner/hearing.rs",
+    clause("renew-for-one-term", "a_paused_worker_is_fenced", "lease/src/owner/hearing.rs",
         "heartbeat.stamp + «LEASE_TERM»", "LEASE_TERM + Duration::from_secs(4)"),
     clause("lapse-without-renewal", "no_state_of_a_lost_zone", "scheduler/src/hosts.rs",
         "«lease.end <= lease.renew_by»", "true"),
