@@ -4,6 +4,28 @@
 
 ## Release 0.3.0
 
+**No audit has run on the final code,** nor have the scripts that reproduce earlier bugs. The machine was full until no time was left. The long, region, tenants' and calm audits last ran on 0.2.0.
+
+### A lighter soak
+
+The full soak (3e718d95, seed 68143) was **stopped** after three minutes, as it took the load average to 150. The same seed then ran for an hour with **a fifth of the calls** and fewer hostile acts, but all its faults and deploys,
+and with a raised CPU weight. The load average was 18 to 586. It had 346,649 calls and 1,592 faults, and the recorder was at most 0.11 s behind. It does not replace [the full one](#an-hours-soak).
+
+**2 of 46 broke.** `nothing_leaks`: a control node had grown by 133 MB, where 128 are allowed. `nodes_recover`, six times: the four that we read were Garage's repairs of an emptied node, and the last did not finish in eight minutes.
+
+| The least in five minutes | At 25 min | 35 | 45 | 60 | Idle again |
+|---|---|---|---|---|---|
+| A control node's MB | 90 | 103 | 120 | 136 | **150** |
+| A worker's MB | 28 | 35 | 39 | 41 | 42 |
+| A front-end's MB | 53 | 58 | 63 | 67 | 69 |
+| A dispatcher's MB | 18 | 19 | 21 | 26 | 25 |
+| A control node's descriptors | 87 | 84 | 99 | 82 | 92 |
+| A worker's descriptors | 93 | 483 | 666 | 678 | 142 |
+| A worker's cgroups | 203 | 143 | 223 | 193 | 42 |
+| A worker's disk, MB | 9 | 15 | 21 | 29 | 38 |
+
+Control grew by over 1 MB a minute to the end. Its caches may hold 160 MB, but we did not look whether they are the cause. Placement, etcd and NATS were level. The worker's disk follows the run's 1,500 new functions.
+
 ### Starved
 
 | Commit | Run of the short audit | Load average | Result |

@@ -45,11 +45,30 @@ Each row is one boot with two or three cores, on a host whose load was 120 to 77
 | **And with timers that fire only at the tick, and no hardening** | Up in 27 s, and 1.7 cores |
 | **Runtimes that are unpacked on the host** | 145 s less for each machine |
 
-Tests keep their limits, in the machine's own time. One thing is milder: a timer fires at most 250 times in each of its seconds, so the tests that send themselves signals get fewer.
+Tests keep their limits, in the machine's own time. A timer fires at most 250 times in each of its seconds, except in `test_kernel_memory.py`, whose tests send themselves signals.
+
+The kernel's hardening is on again. In one boot of each, side by side, 0.1.0's cluster was up after 96 core-seconds without it, 101 with it, and 120 with precise timers too. Idle, it used 1.5, 1.6 and 2.1 cores.
+At that cost three cores can't keep real time, so the slower clock stays.
 
 ## Results
 
-**There is still no whole run.** A test with a cluster of its own takes one or two minutes, so by these rates a whole run needs about nine hours of one machine.
+**There is still no whole run.** At 50562826, with hardening, `make test-vm` finished 10 of its 25 machines in 100 minutes, three at a time. None began while the host's load, which reached 586, was over 60.
+Those took about five hours of one machine. `RESUME=1` is meant to continue such a run, but has not been tried.
+
+| Part | As root | As an ordinary user | Minutes each |
+|---|---|---|---|
+| `lifecycle`, 418 | Passed | Passed | 70 |
+| `test_bombs.py`, `test_kernel_memory.py`, `test_lies.py` | Passed | Passed | 12, 32 and 4 |
+| `test_small_machine.py` | 21 passed and **2 failed** | Its one test that needs no root **failed** | 41 and 7 |
+| `test_stalling.py` | Stopped after a third, with no failure | Not run | |
+| The other parts | Not run | Not run | |
+
+- **The test of 128 MB got 503, as both users.** We blamed the emulator's speed, and then the queue of starts, both wrongly: it failed again as both at e86cf685. The worker's log showed too few inodes, as two zips need 198,126 and a 6 GB disk
+  allows the cache 196,608. With a disk of 32 GB the unchanged test passed at e86cf685, without root. It was not run again as root.
+- **`a_steady_run_outlives_a_tenant_that_grows[quickly]` lost its steady run,** while the machine got about one of the host's cores. The kernel had killed only the hog's processes. The cause is not known. The test passed once after later changes to memory's grants.
+
+### Before that
+
 These parts ran on two to four cores each, and on builds from 29da862d to 4d999ea9. Only `units` and `pids` were started by `make test-vm` itself, and the rest by a script that picked tests.
 
 | Part | As root | As an ordinary user |
@@ -63,7 +82,7 @@ These parts ran on two to four cores each, and on builds from 29da862d to 4d999e
 | `lifecycle`, 418 | 44 passed and none failed: those that name no runtime's version | 167 passed, half of them in real time, and one only once it was corrected |
 | `units` | Passed | |
 
-**The failure that remains** is `test_one_tenants_loads_take_at_most_128_mb_of_the_worker`. Its invoke got 503. With a clock fifteen times as slow it did not, so that was the emulator's speed.
+**The failure** was `test_one_tenants_loads_take_at_most_128_mb_of_the_worker`. Its invoke got 503. With a clock fifteen times as slow it did not.
 But the worker then grew by 129 MB, where on the host it grows by 68 to 88. We guessed at Debian's transparent huge pages, wrongly: with `madvise` it grew by 150.
 It passed once with `MIMALLOC_PURGE_DELAY=0`, so the allocator probably still holds the first load's memory when the second begins. [That is fixed](allocator.md#loads).
 
