@@ -46,6 +46,7 @@ Our first try restored a documented default, which Node 24 seems to override. Th
 | Seed 3 | 40.6 (16.2) | 25.4 (8.6) | 47% failed |
 
 Other tenants' quiet p99 was 4.0 to 5.6. Pacing gives spares permits in proportion to how many are missing. It was measured only together with the longer lead, which gives it the time.
+It also paces the prewarms of an alias move, and no pair has measured that. One move with pacing failed 12% of its buyers, but with 50 s stolen and beside a budget of files that was then taken out.
 
 | Fastify, 1,000 runs | Without the three changes | New | **New, paced** |
 |---|---|---|---|
