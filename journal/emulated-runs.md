@@ -64,7 +64,7 @@ Those took about five hours of one machine. `RESUME=1` is meant to continue such
 | The other parts | Not run | Not run | |
 
 - **The test of 128 MB got 503, as both users.** We blamed the emulator's speed, and then the queue of starts, both wrongly: it failed again as both at e86cf685. The worker's log showed too few inodes, as two zips need 198,126 and a 6 GB disk
-  allows the cache 196,608. With a disk of 32 GB the unchanged test passed at e86cf685, without root. It was not run again as root.
+  allows the cache 196,608. With a disk of 32 GB the unchanged test passed at e86cf685, as both.
 - **`a_steady_run_outlives_a_tenant_that_grows[quickly]` lost its steady run,** while the machine got about one of the host's cores. The kernel had killed only the hog's processes. The cause is not known. The test passed once after later changes to memory's grants.
 
 ### Before that
