@@ -4,10 +4,10 @@
 
 ## Release 0.3.0
 
-**No audit has run on the final code.** The machine was full until no time was left. The long, region, tenants' and calm audits last ran on 0.2.0.
+**No audit has finished on the final code,** 08aadf0f. The long, region and calm ones have begun.
 
-Of the 186 scripts that reproduce earlier bugs, 76 held, at 7330e2e8 or f93983df. **`api_connections_use_up_workers_descriptors` reported its bug** at 7330e2e8, though the neighbour's invokes all got 200.
-`node_output_given_to_next_invoke` failed an assertion of its own at f93983df. Neither is explained. The rest were cut short or not run.
+Of the 186 scripts that reproduce earlier bugs, 76 held, at 7330e2e8 or f93983df. Two more broke as we deleted their program.
+`node_output_given_to_next_invoke` failed at f93983df, in its case for `console.log`. The rest were cut short or not run.
 
 ### A lighter soak
 
