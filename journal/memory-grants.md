@@ -63,6 +63,9 @@ The sampler does that, so a tenant that took about 1% of the worker between two 
 Scores [had failed three times](bugs/memory_is_overcommitted.md), as a rule of their own that disagreed with the worker's. Now they name the tenant that the worker would choose, and only while under a quarter of the memory is available.
 Other sandboxes' scores are halfway between the worker's own and the highest, so a worker that is itself given nearly the highest can't mark a victim.
 
+This has been seen to work once, in the emulator: the kernel killed one of the hog's processes of 24 MB, and not a bystander's of 50. That run failed because the test awaited answers from a stopped worker.
+In the next, nothing was killed, so the worker seems not to have filled. `test_if_they_grow_before_the_worker_looks_the_kernel_kills_only_the_hogs_processes` now has twice the processes, and has not been run in that form.
+
 On a starved emulator, the worker once killed a steady run beside a hog's short burst, while the kernel held the sampler up. By reading, the hog still counted as starved after it had shrunk.
 The worker now looks again before it acts on that. No test holds the sampler at that moment.
 
