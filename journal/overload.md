@@ -270,3 +270,16 @@ Two milliseconds meets no further target. It would also halve the batches of eve
 
 In a profile of the HTTP/2 flood on a busy machine, copying and allocating were the largest items, at about a fifth: all of the excess is read into cold memory, to date it.
 In the HTTP/1.1 flood, zeroing pages for its 2,000 new connections was 14%. The peak that it is compared with has 300 connections at most, which stay in the cache.
+
+## With paced refusals, beside 0.1.0
+
+Three alternating runs of `overload --stretch 0.3` on a quiet machine had no violation, and failed no other tenant's invoke.
+
+| | e917dc1 | Now |
+|---|---|---|
+| `frontend_http2`: goodput a second, and its share of the peak | 21,000 (94%), 16,600 (77%), 14,800 (86%) | 28,900 (105%), 25,400 (70%), 26,200 (92%) |
+| Others' p99, ms | 97, 149, 85 | 99, 104, 88 |
+| `frontend_http1`: goodput | 9,700 (55%), 8,500 (50%), 8,600 (78%) | 8,800 (78%), 8,700 (62%), 8,600 (52%) |
+| Others' p99, ms | 381, 604, 587 | 268, 280, 264 |
+
+That last row was 180 to 196 ms in earlier runs of our own builds, on other machines. We don't know whether the machine or the code made the difference.

@@ -120,3 +120,9 @@ These are three alternating runs of `owner_steps`, without LTO, on a busy machin
 - `settle` scans every seat, for 1 ms, after a limit is lowered, and `review_levels` does once in ten seconds. Both guard limits, so we did not spread them over steps.
 
 None of these sets the p99 through front-ends, which is [the run queue's](#why-a-lease-through-front-ends-is-slower-than-bare).
+
+## The peak afterwards
+
+The one quiet run of `leases --cases bare --stretch 0.4` with these changes had a p99 of 431 µs, but **a peak of only 388,000.** Release 0.2.0 had 661,000, 602,000 and 573,000, and with TLS 615,000, 452,000 and 457,000.
+Those were other machines of the same kind, and the builds did not take turns, so a regression is not ruled out. In `owner_steps` a warm grant and its release cost no more than before.
+Three more runs, from which the host took 73 s, peaked at 191,000 to 290,000.
