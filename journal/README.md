@@ -53,7 +53,7 @@ gone from the tree; where it was built, its file names the commit.
 - [memory-grants](memory-grants.md): limits that add up, at which a tenant waits.
 - [starts-made-ahead](starts-made-ahead.md): why no stock of cgroups or clones is kept, and why a quota also limits starts.
 - [start-bottlenecks](start-bottlenecks.md): why event loops have no real-time priority, and why a step is limited by the cgroup mutex.
-- [open-files](open-files.md): one account for the files that a worker holds for its tenants.
+- [open-files](open-files.md): one account for the files that a worker holds for its tenants, and why it was taken out.
 - [neighbours](neighbours.md): the last ways to take a neighbour's CPU, memory and pids.
 - [sale-bottlenecks](sale-bottlenecks.md): page faults, a hostile neighbour and cgroup removal, once starts are clones.
 - [bytecode](bytecode.md): compiling Python at upload, in a process that can only compute.

@@ -1,7 +1,7 @@
 # One account for open files
 
-**The decision.** Sandboxes, templates and connections to the API are charged to their tenant in one ledger, which tenants share by the rule for seats. A start that has no files evicts
-an idle sandbox or is refused.
+**The decision.** It was built (fc1939e1), failed buyers, and was taken out again. Sandboxes, templates and connections to the API were charged to their tenant in one ledger, which tenants shared by the rule for seats.
+A start that had no files evicted an idle sandbox or was refused. The rest describes that build. Closing the uncounted pidfd took 56 sandboxes from 72 to 56, but no sale was run with that.
 
 ## The problem
 

@@ -79,6 +79,6 @@ Full sales followed there, on e58523a9 with paced prewarms, tracing and 20,000 o
 | Hostile | 57 | | **16%.** The sale made 1,155 clones in its ramp, as under the imitated stalls |
 | An alias move | 50 | 105 | **12%,** with 503 and 429, and 4,533 starts |
 
-**That alias move may be a regression.** [An earlier one](release-figures.md) failed no buyer with 41 s stolen. Stolen time, [the new budget of files](open-files.md) and pacing were not tried apart.
+**That alias move may be a regression.** [An earlier one](release-figures.md) failed no buyer with 41 s stolen. Stolen time, [the new budget of files](open-files.md) and pacing were not tried apart. The budget has since been taken out.
 
 The bystander that once failed in an alias move most likely met a worker with no open files: 3,995 clones of up to five each, under a limit of 20,000, before workers evicted for files. That is arithmetic, and was not reproduced.
