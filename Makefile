@@ -4,7 +4,7 @@ CARGO_DENY := target/tools/bin/cargo-deny
 CRATE_TESTS := cargo test --locked --no-fail-fast --workspace --exclude proof --exclude sabotage
 ENGINES := $(BIN)/etcd $(BIN)/nats-server
 
-.PHONY: help dist build programs up test lint lint-scripts test-proofs test-binaries test-servers test-rust test-cluster test-known-bugs audit audit-long audit-region audit-tenants audit-calm deny fuzz test-vm
+.PHONY: help dist build programs up test lint lint-scripts test-proofs test-binaries test-servers test-rust test-cluster test-audit audit audit-long audit-region audit-tenants audit-calm deny fuzz test-vm
 .DELETE_ON_ERROR:
 # Cargo would take make's number of jobs for its own.
 export CARGO_MAKEFLAGS =
@@ -33,7 +33,7 @@ dist: build ## Make one archive for machines that have no compiler
 test: ## Install what the tests need, and run them all
 	@scripts/need --install python3 venv node npm mvn $$(cat tests/programs.txt)
 	@$(MAKE) --no-print-directory --jobs 8 --output-sync build test-proofs lint test-binaries test-servers
-	@$(MAKE) --no-print-directory test-rust test-cluster test-known-bugs
+	@$(MAKE) --no-print-directory test-rust test-cluster
 
 lint: lint-scripts $(VENV)/installed ## Check formatting and types, and run the linters
 	@scripts/need cargo cc rustfmt clippy
@@ -67,9 +67,13 @@ test-rust: build ## Run the other crates' own tests
 test-cluster: build $(VENV)/installed test-servers ## Run tests/ against real clusters; ARGS go to pytest
 	$(VENV)/bin/pytest -n auto --maxprocesses 10 $(ARGS)
 
-test-known-bugs: build $(VENV)/installed ## Show each open bug, as an expected failure; ARGS go to pytest
-	@scripts/need --install $$(cat tests/programs.txt)
-	$(VENV)/bin/pytest -n auto --maxprocesses 6 tests/known_bugs $(ARGS)
+# It judges deadlines, so nothing may run beside it. This seed's faults begin by killing a worker and an owner.
+test-audit: ## Run the short audit with one minute of faults, if this machine can
+	@if [ "$$(id -u)" = 0 ] && [ "$$(nproc)" -ge 16 ] && unshare --net --mount true; then \
+		$(MAKE) --no-print-directory audit ARGS="--seed 172 --seconds 60"; \
+	else \
+		echo "SKIPPED: the short audit, which needs root, network namespaces and 16 cores"; \
+	fi
 
 audit: build $(VENV)/installed ## Check the promises from outside, as root; ARGS such as --seed 2 --seconds 3600
 	@scripts/need --install ip nft

@@ -141,12 +141,12 @@ class Clients:
     def send(self, key, operation, frontend=None, **arguments):
         """One request, by default to any front-end. `status` is None if no whole answer came.
 
-        Its answer had reached this machine by `arrived`, and had been read by `done`.
+        Nothing of it had left before `departed`. Its answer had reached this machine by `arrived`, and had been read by `done`.
         """
         frontend = frontend or random.choice(list(self.cluster.frontends))
         sdk = self.sdk(key, frontend)
         answer = dict(frontend=frontend, status=None, error=None, result=None, version=None, request_id=None)
-        sockets.request.connected = sockets.request.arrived = None
+        sockets.request.connected = sockets.request.departed = sockets.request.arrived = None
         reply, sent = {}, time.time()
         try:
             reply = getattr(sdk, operation)(**arguments)
@@ -166,7 +166,8 @@ class Clients:
         if metadata := reply.get("ResponseMetadata"):
             answer.update(status=metadata["HTTPStatusCode"], request_id=metadata.get("RequestId"))
         done, seen = time.time(), sockets.request
-        return dict(answer, connected=seen.connected, sent=sent, arrived=seen.arrived or done, done=done)
+        times = dict(sent=sent, departed=seen.departed or sent, arrived=seen.arrived or done, done=done)
+        return dict(answer, connected=seen.connected, **times)
 
     def read_log(self, function, since, frontend):
         tenant, name = function.split("/")

@@ -167,7 +167,7 @@ def code_changes_at_once(record):
 def answered_in_time(record):
     """A synchronous invoke is answered within its timeout, unless its own front-end is dead or paused."""
     for call in synchronous(record):
-        answered = call.status is not None and call.arrived - call.sent <= TIMEOUT_S + SLACK_S
+        answered = call.status is not None and call.arrived - call.departed <= TIMEOUT_S + SLACK_S
         # A connection with no good signature is closed after 20 s, perhaps just as it is used again.
         if call.key in ("forged", "revoked") and call.error == "ConnectionClosedError":
             continue

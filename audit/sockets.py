@@ -25,12 +25,22 @@ def unread_for(link):
     return max(0, milliseconds / 1000 - TICK_S)
 
 
+def note_departure() -> None:
+    """Stamped before the request's first packet, so a slow accept or read still counts against the server."""
+    request.departed = getattr(request, "departed", None) or time.time()
+
+
 class Connection(awsrequest.AWSHTTPConnection):
     opened = None
 
     def connect(self):
+        note_departure()
         super().connect()
         request.connected = self.opened = time.time()
+
+    def send(self, data: bytes) -> None:
+        note_departure()
+        super().send(data)
 
 
 class Pool(awsrequest.AWSHTTPConnectionPool):

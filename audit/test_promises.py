@@ -94,7 +94,7 @@ class Story(Record):
     def ask(self, token, function, at, **facts):
         usual = dict(act="finish", mode="RequestResponse", key=None, phase="load", frontend="frontend-0")
         answer = dict(status=200, error=None, version=None, request_id=token, sent=at, done=at + 0.1)
-        times = dict(connected=at, arrived=facts.get("done", at + 0.1))
+        times = dict(connected=at, departed=at, arrived=facts.get("done", at + 0.1))
         self.calls.append(Fact(token=token, function=function, **{**usual, **answer, **times, **facts}))
 
     def run(self, token, code, at, step="finished", sandbox=None):
@@ -261,6 +261,12 @@ def test_more_work_is_no_leak():
 def test_an_answer_that_was_only_read_late_is_in_time():
     story = Story()
     story.alter_call("page", done=16)
+    assert all(held for _, held in answered_in_time(story))
+
+
+def test_a_request_that_was_only_written_late_is_answered_in_time():
+    story = Story()
+    story.alter_call("page", departed=12, arrived=16, done=16)
     assert all(held for _, held in answered_in_time(story))
 
 

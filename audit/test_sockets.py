@@ -2,6 +2,7 @@
 
 import socket
 import threading
+import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 from botocore import awsrequest
@@ -19,11 +20,14 @@ def test_the_kernel_says_how_long_bytes_have_lain_unread():
             assert wait_until(lambda: sockets.unread_for(link) > 0.1, 60)
 
 
-def test_a_call_is_recorded_with_its_connection_and_its_arrival(monkeypatch):
+def test_a_call_is_recorded_with_its_connection_its_departure_and_its_arrival(monkeypatch):
+    signed, heard = [], []
+
     class Frontend(BaseHTTPRequestHandler):
         protocol_version = "HTTP/1.1"
 
         def do_POST(self):
+            heard.append(time.time())
             self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: 1\r\n\r\n7")
 
     monkeypatch.setattr(awsrequest, "AWSHTTPConnectionPool", sockets.Pool)  # So that it is put back.
@@ -34,9 +38,12 @@ def test_a_call_is_recorded_with_its_connection_and_its_arrival(monkeypatch):
             Fact(region="audit-1", frontends={"f": f"http://127.0.0.1:{server.server_port}"}), None
         )
         clients.keys["shop"] = dict(access_key_id="id", secret_access_key="secret")
+        clients.sdk("shop", "f").meta.events.register("before-send", lambda **_: signed.append(time.time()))
         first, second = [clients.send("shop", "invoke", FunctionName="page") for _ in range(2)]
         clients.disconnect()
         server.shutdown()
     assert first["result"] == second["result"] == 7
     assert first["connected"] and first["connected"] == second["connected"]
     assert second["done"] - second["arrived"] > 900
+    assert signed[0] <= first["departed"] <= first["connected"]
+    assert signed[1] <= second["departed"] <= heard[1]

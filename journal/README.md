@@ -27,9 +27,11 @@ gone from the tree; where it was built, its file names the commit.
 - [slow-cores](slow-cores.md): why a hostile sale refuses buyers when the host takes CPU, and what bounds Fastify's sale.
 - [release-figures](release-figures.md): the last runs of 0.2.0, and the rooflines of the targets that it misses.
 - [many-machines](many-machines.md): the whole sale and the whole region with release 0.2.0.
+- [many-machines-0.3.0](many-machines-0.3.0.md): the same with 0.3.0, and what makes a lease's tail.
 - [baseline](baseline.md): the commit that gains are measured against.
 - [slab-of-calls](slab-of-calls.md): a slab with prefetching, polling for brief runs and fixed windows, none of which we kept.
-- [allocator](allocator.md): why a worker kept memory that it had freed.
+- [same-core-wake-ups](same-core-wake-ups.md): a sixth off a warm invoke's CPU, which a handler's threads would pay for.
+- [allocator](allocator.md): why workers and control nodes keep memory that they have freed.
 - [mailbox](mailbox.md): events and replies through shared memory, what keeps that safe, and what else the worker spends on an invoke.
 - [warm-path](warm-path.md): where a warm invoke's CPU goes, run queues for brief runs, small invokes beside large ones, and the targets that we missed.
 - [links](links.md): what carries messages between nodes, and why it is not gRPC.
@@ -52,8 +54,9 @@ gone from the tree; where it was built, its file names the commit.
 - [cpu-quotas](cpu-quotas.md): one rule for CPU, forks side by side, gradual alias moves, and a machine's first sale.
 - [memory-grants](memory-grants.md): limits that add up, at which a tenant waits.
 - [starts-made-ahead](starts-made-ahead.md): why no stock of cgroups or clones is kept, and why a quota also limits starts.
+- [alias-move-stalls](alias-move-stalls.md): why a large alias move stalled, a machine's first sale, and how the prototypes for faster clones rank.
 - [start-bottlenecks](start-bottlenecks.md): why event loops have no real-time priority, and why a step is limited by the cgroup mutex.
-- [open-files](open-files.md): one account for the files that a worker holds for its tenants, and why it was taken out.
+- [open-files](open-files.md): a worker offers only the seats that it has files for, after one account for them failed.
 - [neighbours](neighbours.md): the last ways to take a neighbour's CPU, memory and pids.
 - [sale-bottlenecks](sale-bottlenecks.md): page faults, a hostile neighbour and cgroup removal, once starts are clones.
 - [bytecode](bytecode.md): compiling Python at upload, in a process that can only compute.
@@ -65,6 +68,7 @@ gone from the tree; where it was built, its file names the commit.
 - [overload](overload.md): fair queueing and backpressure at five times capacity, and why refusing is not enough.
 - [invoke-cost](invoke-cost.md): a second try at half a million a second on one machine, which gained 5%.
 - [streaming](streaming.md): flow control for streamed responses, and why a stream's start ends its call.
+- [reproductions](reproductions.md): every bug's script run again, and new cases of users' reports.
 - [run-reports](run-reports.md): START, END and REPORT without a cost on every invoke.
 
 **Storage**
@@ -100,6 +104,7 @@ gone from the tree; where it was built, its file names the commit.
 - [node-clones](node-clones.md): forking Node with its threads, and sharing its compiled code.
 - [exact-node](exact-node.md): sharing the part of a Node import that is the same in every process.
 - [first-invokes](first-invokes.md): what a Node clone's first invoke costs, and the pacing of prewarms.
+- [young-generation](young-generation.md): why a Node clone keeps the young generation that its import grew.
 - [later-forks](later-forks.md): the kinds of step that ended real imports' sharing.
 - [class-archives](class-archives.md): AppCDS for each Java version.
 - [sockets-and-threads](sockets-and-threads.md): cloning functions whose libraries connect or start threads during init.
@@ -150,7 +155,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [frozen_owner_serves_old_configuration](bugs/frozen_owner_serves_old_configuration.md): An owner that is frozen with its clock can answer from old configuration
 - [load_that_looks_like_a_cut_moves_a_partition](bugs/load_that_looks_like_a_cut_moves_a_partition.md): Load that looks like a cut can keep a partition moving
 - [kill_by_another_program_is_blamed_on_function](bugs/kill_by_another_program_is_blamed_on_function.md): A run that another program kills can count as the function's failure
-- [long_calls_outlast_the_freeze](bugs/long_calls_outlast_the_freeze.md): Long system calls outlast the freeze
+- [long_calls_outlast_the_freeze](bugs/long_calls_outlast_the_freeze.md): On older kernels, long system calls outlast a kill
 - [long_chain_is_stopped_early](bugs/long_chain_is_stopped_early.md): A chain through over 1,000 functions can be stopped before any has run 16 times
 - [long_runs_keep_borrowed_seats](bugs/long_runs_keep_borrowed_seats.md): Long runs keep a neighbour from its share of seats
 - [memory_is_overcommitted](bugs/memory_is_overcommitted.md): On a worker that has run out of memory, a tenant can still lose runs for another's growth
@@ -161,7 +166,6 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [several_hogs_leave_little_disk](bugs/several_hogs_leave_little_disk.md): Several tenants' long runs can leave a neighbour less than its share of the disk for code
 - [signal_interrupts_static_programs](bugs/signal_interrupts_static_programs.md): In a static program, a signal can interrupt a call that does not wait
 - [starved_machine_fails_invokes](bugs/starved_machine_fails_invokes.md): On a starved machine, invokes fail and answers come late
-- [stolen_frontend_writes_code](bugs/stolen_frontend_writes_code.md): A front-end that has been broken into can have a store write code and logs
 - [stopped_frontend_answers_late](bugs/stopped_frontend_answers_late.md): A front-end that is stopped answers only when it wakes
 - [takeover_waits_for_neighbours_backlog](bugs/takeover_waits_for_neighbours_backlog.md): After a takeover, queued events wait for a neighbour's backlog to be read
 - [two_tenants_take_all_pids](bugs/two_tenants_take_all_pids.md): Tenants that grow in the same moment can take all of the pids that tenants share
@@ -314,6 +318,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [node_ignores_versioned_layer](bugs/node_ignores_versioned_layer.md): Node ignored a layer's versioned folder
 - [node_internal_extension_hangs](bugs/node_internal_extension_hangs.md): An extension inside Node's own process hung every invoke
 - [node_invoke_starts_on_stale_state](bugs/node_invoke_starts_on_stale_state.md): A Node invoke began before its event loop had caught up
+- [node_options_clash_with_the_platform](bugs/node_options_clash_with_the_platform.md): Some flags in `NODE_OPTIONS` broke a function or its template
 - [node_output_given_to_next_invoke](bugs/node_output_given_to_next_invoke.md): A Node handler's output was given to the next invoke
 - [node_path_hides_layer_from_children](bugs/node_path_hides_layer_from_children.md): A folder on `NODE_PATH` hides a layer's package from a `Worker` or a child process
 - [node_path_hides_layers_package](bugs/node_path_hides_layers_package.md): A folder on `NODE_PATH` hid all of a layer's package of the same name
@@ -400,6 +405,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [stalled_uploads_fill_a_proxys_share](bugs/stalled_uploads_fill_a_proxys_share.md): Behind a load balancer, one stranger could get every tenant's larger calls refused
 - [starved_inits_keep_a_worker_overloaded](bugs/starved_inits_keep_a_worker_overloaded.md): Starved inits kept a worker overloaded for good
 - [status_and_doctor_report_health_falsely](bugs/status_and_doctor_report_health_falsely.md): `status` and `doctor` misreported nodes
+- [stolen_frontend_writes_code](bugs/stolen_frontend_writes_code.md): A front-end that had been broken into could have a store write to any subject
 - [stolen_worker_erases_logs](bugs/stolen_worker_erases_logs.md): A worker that was broken into could erase everyone's logs
 - [stolen_worker_fills_log_store](bugs/stolen_worker_fills_log_store.md): A worker that has been broken into can keep the log store full
 - [stopped_worker_blocks_next_owner](bugs/stopped_worker_blocks_next_owner.md): A worker that was stopped in the ordinary way blocked functions after the next takeover

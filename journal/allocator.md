@@ -35,3 +35,28 @@ A worker's [CPU for an invoke](slab-of-calls.md) is the same without huge pages 
 | **The second row, and a purge after each load** | 60 | 0 |
 
 So the second load does not reuse all that the first has freed within the delay of 4 s. A load of over 8 MB now ends with a purge. We did not repeat this on the emulated kernel.
+
+## A control node
+
+**The problem.** A control node [grew from 17 to 150 MB](audit-runs.md#a-lighter-soak) in an hour. We suspected its caches of log indexes and usage, which may hold 160 MB.
+
+**It was not those.** After 17 minutes of the full soak, a node had 115 MB and 34 threads, 20 of them for blocking work.
+
+| Where | MB | How we know |
+|---|---|---|
+| Alive in the heap | 16, of which those caches had about 1 | The heap profiler. It had found 12 at 7 minutes and 13 at 13, mostly links' buffers |
+| Outside the allocator's arena | 17 | `smaps` |
+| Empty pages, most of them in threads' own heaps | 46 | Released when gdb called `mi_collect` on each thread in turn |
+| The rest | 36 | By subtraction. A map of the resident pages suggests pages that are partly used |
+
+Each thread comes to own a page of every size, and only that thread can release it. Tokio's idle threads take blocking work in turn, so a trickle keeps all that the largest burst started.
+The growth should therefore end at some megabytes for each thread. Seventeen minutes can't rule out a slow leak beside it.
+
+| The least in five minutes, one run each | MB | |
+|---|---|---|
+| As it is | 67, 91, 107, 114 | |
+| Threads collect ten times as often (`generic_collect`) | Up to 114 within five minutes | No gain. Branch `check-collect` |
+| The logs' and the main loop's idle threads end after 0.1 s | 70, 78, 81, 86, 87 | Nine threads stayed, probably the usage loop's. Branch `check-threads` changes that loop in place of the main one |
+
+We merged neither. The second saves some 30 MB, but starts threads all the time, and tokio panics if a pool that has none can't start one. Its cost in CPU was not measured.
+A trial of six variants on six control nodes of one cluster told nothing, as their shards' loads differed twofold.

@@ -186,7 +186,7 @@ callback being replaced (`372023d`).
 
 ## Still unproven
 
-No check here covers the following. Where the [lab](../docs/lab.md) or `tests/` does, it was written by those who wrote the system.
+No check here covers the following. Where the [lab](../crates/lab/README.md) or `tests/` does, it was written by those who wrote the system.
 
 - **Scale and speed.** The sale is 200 runs, not 20,000, on 8 hosts, not 3,000. Nothing here times a cold start, a lease,
   a takeover, how soon a dead host gets no more leases, or what a sale costs its neighbours short of a timeout.

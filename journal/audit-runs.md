@@ -2,12 +2,156 @@
 
 [audit-results](audit-results.md) has the earlier ones. All were made by models, on one machine whose 32 cores nearly always had builds, tests or other audits too.
 
+## After 59dc27b6
+
+### On the final code
+
+These ran at 67f42dad, up to four at once on 20 cores, with no raised weight.
+
+| Run | Result |
+|---|---|
+| long, seed 80521 | All 43 held |
+| region, seed 80522, `zones` | 27 held, and 3 belong to other scenes |
+| tenants, seed 80523 | All 35 held |
+| calm, without `check_network.py` | 19 passed |
+| short, seed 80524, 100 s, beside three others | **2 broken:** 1,284 invokes failed and 10 answers were late. The load average reached 166, and the recorder was 5.7 s behind. No result was wrong |
+| short, seed 80525, 90 s, beside only the long one | 45 held, and one needs a longer run. It does not replace the failed run |
+
+Meanwhile `make test-audit`'s command ran six times on the other 12 cores, the first time with the build before the last two changes of code. **Three broke.**
+In two, one and five invokes failed, and those that we read were cold starts in the load's first second. The third left empty cgroups, as below.
+
+### The short audit is still not in `make test`
+
+It was for half an hour. **9 of 18 runs of 60 s broke,** each beside builds and tests, and most beside a soak. They took 128 to 178 s.
+
+| Seeds | Load average at the end | Result |
+|---|---|---|
+| 7101, 7103, 7104, 7108, 172, 7121 to 7123, 7141 | 66–176 | None broke |
+| 7105 to 7107, 7109, 7124, 7125, 7142 | 94–645 | `nothing_leaks`: idle workers still had hundreds of empty cgroups, and in 7107 their descriptors |
+| 7102, and 7125 too | 155, 645 | Three invokes timed out. The one that we traced had waited 2.8 s for its sandbox |
+| 7143 | 498 | Four events got 503. Two stores were cut in turn, while the machine waited for its disk 60 to 80% of the time |
+
+Seeds 7141 to 7143 had the janitor's change below, and the others were of 59dc27b6. No result was wrong, and the recorder was at most 0.4 s behind.
+
+**Our mistake.** To stand in for an idle machine, these runs had 64 times the usual CPU weight, and the second soak 16 times. That does not work: a worker sets quotas by the machine's idle time,
+and the disk and the kernel's locks are still shared. It probably also crowded all other work onto a few cores, and so made much of that load.
+
+**The cgroups were not leaked.** The audit's last starts come 22 s before it counts. The janitor keeps its slow pace for 10 s after a start, which leaves 12 s to remove about 400.
+A removal took 1 ms, but up to 43 ms when it waited for the lock, and the pause after it was twelve times that. A quiet worker's pause now follows the CPU time of the removal.
+One of three runs still broke with that, in one worker, and we don't know why. In the run that we watched, the backlog went 11 s before the count.
+
+**A second reading** of "Time an audited answer from when its request left the client" found nothing eased. The stamp comes before the connection and the first byte, so only the client's own signing is left out, and the slack is unchanged.
+
+### Two soaks, neither of an hour
+
+| Commit | Seed | Ended | Calls | Faults |
+|---|---|---|---|---|
+| 59dc27b6, with the heap profiler | 70117 | **Stopped** after 26 minutes, to try a fix | 624,588 | 550 |
+| 65b10473, with [two trials](allocator.md#a-control-node) in control | 70309 | **Stopped** after 43 minutes, to free the machine. Its CPU weight went back to the usual after 38 | 1,132,592 | 1,045 |
+
+The load average was 50 to 645. Garage's repairs took over 120 s four times in the second, and one `worker resume` could not reach etcd.
+The first was not judged. In the second's record 30 checks held, 6 were not tried and **10 broke:**
+
+| Broken | What the record shows |
+|---|---|
+| `events_run`, `only_its_own_code`, `success_is_true`, `nothing_leaks` | The missing end: calls of its last seconds, and no list of dead letters or idle sample |
+| `answered_in_time`, `lost_hosts_are_retried`, `stores_and_routine_fail_nothing`, `nodes_recover` | 4 late answers, 6 and 218 failed invokes, and the five above |
+| `errors_are_true` | One invoke timed out, though its handler had told the witness that it was finishing with 1 s left. The load was about 450, so it may never have got to return |
+| `nothing_creeps` | A worker's descriptors and cgroups |
+
+| The least in five minutes of the second | To 25 min | 30 | 35 | 40 | 43 |
+|---|---|---|---|---|---|
+| A control node's MB, with idle threads ended | 70 | 78 | 81 | 86 | 87 |
+| A worker's MB | 42 | 50 | 53 | 64 | 79 |
+| A front-end's MB | 88 | 86 | 89 | 91 | 96 |
+| A dispatcher's MB | 26 | 29 | 29 | 30 | 34 |
+| A control node's descriptors | 102 | 94 | 101 | 100 | 107 |
+| A worker's descriptors | 790 | 388 | 852 | 1,339 | 1,285 |
+| A worker's cgroups | 804 | 333 | 822 | 1,223 | 3,010 |
+| A worker's disk, MB | 10 | 15 | 19 | 23 | 27 |
+
+Placement, etcd and NATS were about level. **The worker was not.** It grew while the whole test suite ran beside it, and was never measured idle. So no soak has yet shown that everything levels off.
+
+The trial on six control nodes (seed 70201, 330 s, a fifth of the calls, only pauses of control) broke three checks at a load of 112: four invokes failed, an alias move took 5.9 s, and two excess invokes got 503 for 429.
+
+## After 0.3.0
+
+### The five audits
+
+These were started at fa9a1378, three at once. A run that is not in the table had not ended when this was written.
+
+| Run | Result |
+|---|---|
+| long | 43 held |
+| region | 27 held, 3 not tried |
+| short | 45 held, 1 not tried |
+| tenants | 35 held |
+| calm | 19 passed |
+
+They were long (seed 62219), region (63331, only `zones`), short (64403, 100 s), tenants (65519) and calm. Calm left out `check_network.py`, as it names the clouds' metadata addresses.
+
+### Is the short audit steady enough for `make test`?
+
+Not yet: **2 of 17 runs broke.** All were of c891359c, beside builds and tests. A run of 100 s takes 177 s in all, so the others had 60 s, and took 128 to 152 s. None is long enough for `nothing_creeps`.
+
+| Seeds | Load average at the end | Result |
+|---|---|---|
+| 6101 (100 s), 6103 to 6111 | 12–39 | 45 held in each |
+| 6102 | 44 | **1 broken:** one answer of 21,590 took 5.014 s, where 5 s are allowed |
+| 6112, beside another audit | 70 | **2 broken,** with the witness 3.7 s behind: 2 answers were late, and 17 invokes failed. We did not trace them |
+| 6102 again and 6113 to 6116, with the recorder below | 10–46 | 45 held in each |
+
+The late answer of seed 6102 seems to be the recorder's fault. Its handler's deadline puts its arrival at the front-end 1.1 s after the client's stamp, and the recorder was 1.3 s behind in that second.
+The stamp is taken before boto3 signs the request. The branch `check-departure` stamps it just before the first packet. That changes a fault test, so it waits for a second reader.
+
+The recorder was over 1 s behind in at least six of the runs, once at a load of 16. So in `make test` the audit should run alone, after the other tests, and not as pytest's last.
+
+### Earlier bugs' scripts
+
+101 more ran at c891359c, and 92 held. One of those first had to be told that the steps of a restore had moved to another page.
+
+| The others | Why |
+|---|---|
+| `long_calls_outlast_the_freeze` | **Still shows** |
+| Five | Need code or logs to be in NATS |
+| `faults_under_load` | The long audit's forerunner. No check broke, but `a_timeout_is_true` missed its planted violation |
+| `machines_oom_kill_is_blamed_on_function` | Could not set its scene: no run was killed |
+| `node_output_given_to_next_invoke` | Counts a phrase in a record of 500 kB, which is split into events of about 64 KiB. In 2 of 12 tries a split fell within the phrase. Nothing was late or misfiled |
+
+### The guides, followed by a model that was new to the project
+
+Six network namespaces stood in for machines, with Garage, HAProxy and about 130 calls a second. Systemd, SSH, `make up` and `authority replace` were not tried.
+
+| Step | Result |
+|---|---|
+| Install 0.2.0, upgrade to 0.3.0, roll back, upgrade again and finish | No call failed |
+| Add a machine, give the cluster zones, drain one and bring it back | No call failed |
+| Switch a zone off | **Every client hung for its 60 s timeout,** as HAProxy kept their connections to the dead front-end. The guide now says to close them. With that, two calls failed and none hung |
+| Replace that zone | **The new workers stayed retired.** The guide now says to resume them |
+| Restore 0.2.0's backup into emptied machines | The function ran, with its tenant's old key |
+
+### Second readings
+
+| Change | Verdict |
+|---|---|
+| 5f423ab4, leaks and retries | Stricter than before it. NATS's 400 s remain looser than in 0.2.0 |
+| 6d95afba, 77e5ee1c, the emulated machines | As strict. A resumed run keeps its failures. A disk that was made earlier keeps its 6 GB |
+| a9a16dc1, the backup's test, and c8d389d7, the hostile runtime | As strict. No assertion changed |
+
 ## Release 0.3.0
 
-**No audit has finished on the final code,** 08aadf0f. The long, region and calm ones have begun.
+These ran on the final code, 08aadf0f, three or four at once, at load averages of 16 to 109.
+
+| Run | Result |
+|---|---|
+| long, seed 71933 | All 43 held |
+| region, seed 45821, all scenes | All 30 held |
+| tenants, seed 26459 | All 35 held |
+| short, seed 88397 | 45 held, and one needs a longer run |
+| calm | 19 held. `check_network.py` was left out, as it names the clouds' metadata addresses |
 
 Of the 186 scripts that reproduce earlier bugs, 76 held, at 7330e2e8 or f93983df. Two more broke as we deleted their program.
-`node_output_given_to_next_invoke` failed at f93983df, in its case for `console.log`. The rest were cut short or not run.
+`node_output_given_to_next_invoke` failed at f93983df, in its case for `console.log`. That is not explained, though it held twice on the final code. The rest were cut short or not run.
 
 ### A lighter soak
 

@@ -89,6 +89,8 @@ In `history`, all 6,000 tenants' counts were exact after 4.2 s. A run cost 386 n
 
 `logs` at full size never got past its set-up of 40,000 deploys, in 200 s. We blamed Garage's uploads, and had the scenario make only tenants. That run failed on its first read, which needs a function, and only after 150 s.
 So creating tenants through the API is itself slow, probably because each creation looks through all names. The scenario now deploys the 202 functions whose logs it reads, and writes the other tenants straight to etcd.
+It then ran once, with Garage's disks in memory and 102 s of CPU taken by the host. It stored all that was offered, 553,528 lines a second from 40,000 functions, and a line could be read after 1.8 s at worst.
+The slowest of ten searches for a request among a million lines took 1,019 ms, which misses the second. The folder takes 67 ms. The cause was not traced; more fetches at once, or request IDs in a segment's index, are untried.
 
 A hundred versions for each of 40,000 tenants were [measured](large-catalog.md#groups-and-outlines) with `catalog_mb=8192` and `etcd_quota_mb=32768`. The default `catalog_mb` still holds about 19 each,
 since the larger one takes 4.4 GB on every control and placement node.

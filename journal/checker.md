@@ -82,7 +82,7 @@ By a model that wrote neither the tests nor the code. [The security review](secu
 | `test_event_faults.py` reads a metric as 0 while a node starts | As strict. No wait is met by 0, so a node that never answers still fails the test |
 | Its full-disk test pauses the wardens | Surer to make a write fail, but it lost the case in which the wardens are watching, and their ballast's room can be taken too. Both are run now, and pass |
 | `async` measures the rereading of a backlog for 12 s, not 4 | Stricter: the reading takes 8 to 11 s, and 4 missed its end. The quiet seconds after it thin the p99 a little, but not the maximum. If `backlog_reread_s` exceeds 12, the end is missed again |
-| `disks --cluster` watches front-ends as `chaos` does | Weaker, with need: it had excused no missing answer, even from a front-end without power. Lost changes and events are judged as before. The watcher can't tell a hang from an outage, which [the lab's guide](../docs/lab.md#on-many-machines) now says |
+| `disks --cluster` watches front-ends as `chaos` does | Weaker, with need: it had excused no missing answer, even from a front-end without power. Lost changes and events are judged as before. The watcher can't tell a hang from an outage, which [the lab's guide](../crates/lab/README.md#on-many-machines) now says |
 | The proof's judge excuses a 429 for a lease that is under 260 ms old and has reached no host | Weaker than the promise, and [admitted](../docs/protocol.md#what-remains-possible). It does not ask whether a link really broke, so it could hide a caller that keeps an unused lease. `sabotage` now plants that, and it is noticed |
 | It counts a client's other invokes at each placement node | The old way was wrong, but the new was weaker without need: a full pool at *any* node excused the 429. Now only the node that refused counts |
 | Recovery takes back provisioning, and gives each partition a host | It came with those two changes to the storm, so nothing older was weakened. But it helped every seed, and could overwrite a host's move that was stuck. Now hosts move only if a partition has none, and provisioning stays until the checks for leaks have passed. That provisioned sandboxes can fill a cell is real, and is now admitted |

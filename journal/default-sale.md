@@ -49,3 +49,33 @@ and the rules for cores, memory and pids have changed since. The buyers' errors 
 | Peak, a second | 19,301, 24,232, 11,473 | 44,555, 42,681, 32,328 |
 
 No invoke failed, and under 5 s were stolen from each pair. Each build ran its own lab, unchanged. The older one's CPU is higher than above, for no known reason.
+
+## The whole table
+
+59dc27b6 took turns with e917dc1 on the same kind of machine. The newer lab drove both, and gave the older release ten workers in sales. No run had a violation, no bystander failed, and **no buyer failed with the new code.**
+*Stolen* is for both runs of a pair. The plain checkouts' pairs are [older](first-invokes.md#sales), and were not repeated.
+
+| `onsale --stretch 0.2`, seeds 1 to 3 | Target p99, ms | e917dc1: buyers who failed | New: p99 in the ramp | In the hold | Other tenants' p99 | Stolen, s |
+|---|---|---|---|---|---|---|
+| Python, 2,000 runs | 25 | 63, 56, 64% | 15, 16, 16 | | | |
+| Node, 2,000 | 40 | 46, 56, 47% | 25, 30, 25 | | | |
+| Django, 1,000 | 100 | 69, 56, 45% | 13, 15, 68 | 11, 13, 44 | 5.6, 6.1, 43 | 0, 23, 85 |
+| FastAPI, 1,000 | 100 | 55, 55, 75% | 23, 18, 25 | 18, 16, 19 | 9.9, 6.3, 11 | 45, 13, 231 |
+| Fastify, 1,000 | 100 | 64, 44, 74% | **192, 100.5, 523** | 85, 92, 461 | 17, 6.4, 123 | 128, 14, 255 |
+| The same with [its young generation](young-generation.md), later and on another machine | 100 | Not run again | 86, 91, **103** | 53, 81, 83 | 5.7, 6.4, 7.2 | 1, 0, 2 |
+
+| An idle checkout's first invoke, 16 in a run; the target is a p99 of 50 ms | e917dc1: p99 | New: p99 | p50 | Stolen, s |
+|---|---|---|---|---|
+| Python | 766, 798, 838 | 35, 32, 20 | 24, 27, 14 | 46, 51, 6 |
+| Node | 612, 621, 548 | 43, **50.7,** 27 | 36, 36, 20 | The same runs |
+
+The last table has the young generation. It is `starts --scale 0.5` without the hundred later orders, with Python's and Node's labs side by side. At most 1 s was stolen.
+
+| A start and its first order, ms of CPU | Default | `SnapStart` | Multiple; the target is 1.25 |
+|---|---|---|---|
+| Python, e917dc1 | 441, 474, 496 | 32, 30, 39 | 13.8, 15.6, 12.9 |
+| Python, new | 33, 44, 42 | 36, 44, 43 | 0.92, 1.00, 0.98 |
+| Node, e917dc1 | 438, 471, 477 | 40, 39, 50 | 10.9, 12.2, 9.6 |
+| Node, new | 45, 58, 57 | 43, 52, 50 | 1.07, 1.13, 1.15 |
+
+**`SnapStart`'s own start cost more than in e917dc1** in five of those six pairs, by 6 to 45%, which flatters the multiple. We did not find out why.

@@ -52,7 +52,26 @@ At that cost three cores can't keep real time, so the slower clock stays.
 
 ## Results
 
-**There is still no whole run.** At 50562826, with hardening, `make test-vm` finished 10 of its 25 machines in 100 minutes, three at a time. None began while the host's load, which reached 586, was over 60.
+**There is still no whole run.** The longest finished 21 of its 25 machines, and three tests failed. Each failed again at 59dc27b6, and has passed once, unchanged, since its fix.
+
+| Test | Cause | Now |
+|---|---|---|
+| `a_neighbours_unpacked_files...`, as root | A slow worker [refused code that it would soon have had room for](neighbours.md#code) | The load waits |
+| `socket_buffers_that_dead_clones_leave_behind...`, without root | Each member of a family has its room for `/tmp` from the start, and the sockets fitted in that | Sockets are held to the limit without that room |
+| `a_family_that_keeps_a_dead_clones_unread_event...`, without root | It followed that test, and starts kept failing. By reading, the surviving family had over 1,024 descriptors in transit. The kernel counts those by user, against the sender's limit on open files | A new sandbox gets that limit only after it has sent its own. No test covers this alone, and a start with extensions can still fail so |
+
+After the fixes, the host's load of up to 600 left time for only these:
+
+| Code | Part | As root | As an ordinary user |
+|---|---|---|---|
+| 912f1b75 | `test_templates.py`, 17 | 16 passed. One could not create its tenant, at a load of about 300 | All passed |
+| 912f1b75 | `test_blame.py` | Stopped near its end. One failed in the same way | Stopped as it began |
+| 7d1aadb6 | Those two, and `a_neighbours_unpacked_files...` | Passed | |
+| 7d1aadb6 | `test_small_machine.py`, 27 | Stopped when 22 had passed and none had failed | Not run |
+
+Both builds were made just before those commits were rebased.
+
+At 50562826, with hardening, `make test-vm` finished 10 of its 25 machines in 100 minutes, three at a time. None began while the host's load, which reached 586, was over 60.
 Those took about five hours of one machine. `RESUME=1` is meant to continue such a run, but has not been tried.
 
 | Part | As root | As an ordinary user | Minutes each |

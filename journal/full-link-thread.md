@@ -27,7 +27,7 @@ We gave one front-end's link thread a tenth of a core, with a cgroup, in `region
 
 In the second the link thread still pays for each refusal. **The third starved two threads of three:** the first to be woken spent each iteration's whole budget, and the others began one invoke each.
 
-An iteration may last 4 ms for each hundred workers, since shorter ones would never put two messages on one link. That figure is reasoned, and none of this has run on many machines.
+An iteration may last 4 ms for each hundred workers, since shorter ones would never put two messages on one link. That figure is reasoned, and this ran [on many machines](many-machines-0.3.0.md#the-region) only later.
 
 ## Fewer offers on a saturated network
 

@@ -9,7 +9,7 @@ cgroup v1 controllers, ten workers, and a build without LTO.
 
 ## The problem
 
-The lab's hostile tenant now declares 10 GB, which escaped idle priority, and also takes [random legal actions](../docs/lab.md). Beside it nine buyers in ten were refused.
+The lab's hostile tenant now declares 10 GB, which escaped idle priority, and also takes [random legal actions](../crates/lab/README.md). Beside it nine buyers in ten were refused.
 Kernel stacks showed a lock convoy. Moving a process takes the cgroup mutex, and then write-locks a semaphore that every fork and exit read-locks. When the writer lets go, the
 kernel hands the read lock to all who waited, running or not. The next move waits until the slowest of them has had a core, and meanwhile more of them queue.
 Between 35 and 90 hostile processes were waiting there at any moment, and 10 to 35 of ours for the mutex. On cgroup v1 a clone needs four or five moves.

@@ -148,15 +148,50 @@ Three holes were left in those notices, and one notice was false. Only the chose
 *Another:* that workers link before a restarted control node takes a shard over. The new test failed, because a read came first and the receipt was then ignored. A node now remembers where each of its takeovers
 went on from, and a head that comes later gives every function of the shard a notice.
 
+*A third:* that only sandboxes list a function. Its standby template did too, so a function that had never run on a worker was told of its loss, and a test failed whenever the template was built in time.
+A template now lists its function only during a SnapStart init, and until its own lines are stored.
+
 **Loss of power.** The write-ahead log was synced only once lines had waited a second, so a worker that came back with its disk had lost all that it had not sent. It is now synced every 100 ms while it has
 unconfirmed lines, on another thread. Syncing before each answer would lose nothing, and add a disk's sync to every invoke that prints.
 In a loop of 400-byte appends on a busy machine, three alternate runs each, an append's p99 was 25, 28 and 32 µs without those syncs, and 30, 53 and 31 with them. Invokes were not timed both ways, and no power was really cut.
 
+## Workers that no control node hears
+
+**A false notice.** A worker that was stopped after the control nodes, and returned over a minute after them, was called lost in every function's log. Only the chosen options in this section were built.
+
+| Option | Verdict |
+|---|---|
+| Say nothing if its owner recorded its hosts as stopped | Owners record vanished hosts too. And a worker that stops with no control node keeps unsent lines, so its log is short until it returns |
+| The worker records its stop in etcd or the bucket | It may write to neither, and may be the last node to stop |
+| **Say "out of reach", and say when it is back** | Chosen. It is all that is known. "Lost" is said only once its next life does not vouch for the last |
+
+The functions on a list were also never told of a return, if their worker came back by a restart.
+
+**A silent loss.** A worker that was cut off from every control node went on starting functions, and its last list was believed.
+
+| Option | Verdict |
+|---|---|
+| No first start without a control node | Their outage would fail invokes |
+| Never believe a silent worker's list | Every function would hear of every lost worker |
+| Send the list through a front-end | It fails when the control nodes are the ones that are paused or cut off |
+| **Ask the owners for the worker's last lease** | Chosen. Their status already has it. One that is over 6 s younger than the list voids the list, so all functions are told, and new ones while leases go on |
+
+A worker that was added after a control node started is matched to its hosts by its address, which fails behind NAT.
+
+**A slow witness.** At a load of over 400, the test of a hidden end once got a short read. Its likely cause is that a successor gave the others only 0.8 s, and a worker that is paused for 2 s shows the same.
+A node that finds a claim on a shard, and knows no head for it, must have lost its disk. It now waits up to 10 s for one. Other takeovers don't wait.
+
 ## What it assumes, and what is left
 
-- **Some copy of a log's end can be reached:** a control node's, etcd's, or that of a worker which sent the lines. etcd's is up to a second old. Otherwise the notice comes only when one returns.
-- **A worker reaches a control node while one is up.** One that is cut off from them all, and then lost with its disk, leaves no notice for a function that first started there after the cut.
-- Shards are fixed at 32, so more than 32 control nodes don't help.
+**Some copy of a log's end can be reached:** the bucket's, a control node's, etcd's, or that of a worker which sent the lines. etcd's is up to a second old. Otherwise the notice comes only when one returns.
+No design closes this and keeps reads available. Take two histories: in one a segment was confirmed and the bucket lost it, and in the other it was never written. If all who knew are down, the rest are in the same state in both,
+so to refuse the read in the first they must refuse it in the second, where nothing is wrong but a dead node. A commit to etcd before each confirmation would add one more witness, for 128 writes a second and logs that stop with etcd.
+
+**Somebody who survives knows that a function may have run on a lost worker.** That is a control node, or else the worker's owner. By the same argument, if neither does, the choice is between telling every function of every loss and failing first starts in an outage.
+One part could still be closed: a worker that is lost within 6 s of its last list looks like one that simply died. Owners would have to remember which functions they granted on each host, which needs a new message and work in each cold grant.
+The 6 s also compare two machines' clocks, so a worker whose clock is ahead widens them, and one whose clock is behind can cause a needless notice.
+
+Shards are fixed at 32, so more than 32 control nodes don't help.
 
 ## The tests that went
 

@@ -1,6 +1,6 @@
 # The long audit, and a plant that it missed
 
-[The long audit](../docs/audit.md#long) began as a script outside the project. Its first two rounds of faults, its load and its 41 checks were kept as they were. The
+[The long audit](../audit/README.md#long) began as a script outside the project. Its first two rounds of faults, its load and its 41 checks were kept as they were. The
 half-alive faults come after them, with random numbers and a tenant of their own, so that a seed that once found a bug still deals the same faults.
 
 On the saved record of seed 33381 (`977df16`, 44,509 calls) the new checks and the script's gave the same verdict on every case, with the same 48 violations.

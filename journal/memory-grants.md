@@ -64,14 +64,42 @@ Scores [had failed three times](bugs/memory_is_overcommitted.md), as a rule of t
 Other sandboxes' scores are halfway between the worker's own and the highest, so a worker that is itself given nearly the highest can't mark a victim.
 
 This has been seen to work once, in the emulator: the kernel killed one of the hog's processes of 24 MB, and not a bystander's of 50. That run failed because the test awaited answers from a stopped worker.
-In the next, nothing was killed, so the worker seems not to have filled. `test_if_they_grow_before_the_worker_looks_the_kernel_kills_only_the_hogs_processes` now has twice the processes, and has not been run in that form.
+In the next, nothing was killed, so the worker seems not to have filled. `test_if_they_grow_before_the_worker_looks_the_kernel_kills_only_the_hogs_processes` now has twice the processes, and has passed in that form.
 
 On a starved emulator, the worker once killed a steady run beside a hog's short burst, while the kernel held the sampler up. By reading, the hog still counted as starved after it had shrunk.
 The worker now looks again before it acts on that. No test holds the sampler at that moment.
 
+## Credit, for cgroup v1
+
+`test_invokes_that_need_memory_for_a_moment_outlive_a_hog_that_grows_again_and_again` failed once in CI. Its first second, repeated with new tenants, showed why. The hog borrows 502 MB within 70 ms, while the
+neighbour is still growing to 280. The neighbour then sits at its grant of 246 for the 0.2 s before the hog loses its run. Page faults wait there, but its runtime's write to a socket got `ENOBUFS`.
+
+| Option | Verdict |
+|---|---|
+| Have our runtimes and init repeat a refused call | Not built. The handler's own calls would still fail |
+| Kill the hog at once, or freeze the neighbour just below its grant | Not built. Each only shortens the race with the sampler |
+| Lift the limit to all that the tenant would be owed, as with v2 | Not built. Nothing slows a tenant down on v1, so a steady run within its share could be killed where evicting would do |
+| **Lift it by what the hog holds beyond its share of the whole worker, and freeze a tenant that is seen above its grant** | Chosen. If the sampler is late, the kernel kills the hog's processes |
+
+Credit adds up too. It is divided among the active tenants, leaves out the hog's `/tmp`, which no process's death frees, and is given only once the hog's processes have the highest score.
+
+Rounds of 1.2 s in which the neighbour lost an invoke, of 30 each, at a load of up to 240:
+
+| The worker | Before | With credit |
+|---|---|---|
+| Runs freely | 2 | 0 |
+| Is stopped again and again, for up to 0.15 s | 3 | 0 |
+| For up to 0.3 s | 5 | 1 |
+
+In that one, the worker was stopped before it had given any credit. The answer was then `Runtime.ExitError`, as once before the change, because the worker had never seen the tenant at its grant.
+It now reads the kernel's count of refusals as well, and answers `OutcomeUnknown`.
+
+**The cost:** a tenant above its share can lose a process where idle sandboxes could have been evicted, if its neighbour takes all that is free between two samples.
+
 ## What is left
 
 - A tenant above its share loses runs when a neighbour grows into its own, even if it was there first. Reserving by version at admission would turn that into the neighbour's 503.
+- With cgroup v1, a tenant that outruns the sampler, or waits for evictions, can still get `ENOMEM` if no neighbour is over its share.
 - Cached files of a tenant that has under a sixteenth of the worker count both as its own and as free. [Unpacked code](bugs/unpacking_takes_uncounted_memory.md) is still charged to the worker.
 - `memory.high` on cgroup v2 has been tested only [in an emulator](emulated-runs.md). It lets a tenant pass its grant by some percent.
 - Evictions are still the scheduler's. The watchers of `/tmp` and of sockets are still threads of their own.

@@ -48,6 +48,12 @@ An unpacked file's inode is charged to the worker's cgroup.
 | Count the inodes as free | [Tried before](bugs/unpacking_takes_uncounted_memory.md): a tenant can pin them |
 | **Charge files to the tenant's share of the code cache,** so that a full cache stands for a sixteenth of the memory | Chosen. The cache already did so for the disk's inodes, and evicting code frees even pinned ones. One zip counts for at most 40% of the cache, so that it loads on any worker. Evicted code that runs still hold can bring one tenant to twice the cache |
 
+On 800 MB, two zips of 60,000 files then fill the cache, and the test's own invokes got 503, in the emulator and once at a load of 200. The worker's log showed old zips being loaded again and again. By reading, there were three causes:
+
+- The room for standby templates was judged by the largest zip's bytes, so four were ordered where two fit, and evicted one another. Files now count there too.
+- A load was refused while two of its tenant's own were being unpacked. It now waits for them.
+- Evicted files that took over 3 s to remove counted as staying. They now get a minute.
+
 The 64 MB of chunks that were kept for peers are now read from the file that the fetch is writing. All loads together may take a quarter of a small worker, and at least 160 MB.
 
 ## `EINVAL` from `cpu.cfs_quota_us`

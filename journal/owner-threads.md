@@ -66,7 +66,7 @@ and none of the 20 does. The figures above were taken before that change.
 **Steps that still exceed 20 µs:** the first search for a victim in a tick, and every search that ends at a sandbox in use (50 to 150 µs); the last part of a tick, which copies the roster;
 and scans of all seats, of about 1 ms. Those in `settle` and `review_levels` run at most twice a second. That for lost callers now runs once for all who are lost in one batch;
 putting it off to the parts of a tick failed `a_dead_caller_leaks_no_slot`. We did not split a planner from the core: prewarms are searches, and would take as long anywhere on this thread.
-What is left of a warm step is cache misses, on the seat and on its host's table of tenants. Touching those for a whole batch first is untried.
+What is left of a warm step is cache misses, on the seat and on its host's table of tenants. Those are now [read ahead](#reading-ahead).
 
 ## The front-end
 
@@ -126,3 +126,64 @@ None of these sets the p99 through front-ends, which is [the run queue's](#why-a
 The one quiet run of `leases --cases bare --stretch 0.4` with these changes had a p99 of 431 µs, but **a peak of only 388,000.** Release 0.2.0 had 661,000, 602,000 and 573,000, and with TLS 615,000, 452,000 and 457,000.
 Those were other machines of the same kind, and the builds did not take turns, so a regression is not ruled out. In `owner_steps` a warm grant and its release cost no more than before.
 Three more runs, from which the host took 73 s, peaked at 191,000 to 290,000.
+
+## 0.2.0 against 0.3.0
+
+The two then took turns on one quiet machine, in three rounds, with each suspect behind a temporary switch. The commands were `leases --cases bare --stretch 0.4` and
+`warm --brief --stretch 0.4`. No run had a violation, and no lease was refused. The host took 17 s from the second round of `leases`, and under 4 s from each other round.
+
+| | Peak, thousands of leases a second | Lease p99, µs | Cold leases | A warm invoke's CPU, µs, with nginx's in brackets |
+|---|---|---|---|---|
+| 0.2.0 | 583, 506, 619 | 265, 297, 240 | 1,341, 3,801, 2,031 | 169 (50), 161 (46), 167 (53) |
+| 0.3.0 | 488, 394, 570 | 263, 469, 245 | 2,358, 1,606, 887 | 192 (45), 183 (52), 170 (53) |
+| With [huge pages, and no purge each second](allocator.md) | 438, 535, 599 | 258, 259, 370 | 1,908, 1,791, 2,051 | 165 (51), 189 (52), 169 (54) |
+| Without proposed victims | 529, 724, 547 | 375, 278, 342 | 4,051, 3,065, 3,197 | |
+
+Huge pages alone peaked at 436,000, and no purge alone at 447,000, in single runs from which the host took 30 s.
+
+**0.3.0 lost every pair:** its peak was 8 to 22% lower, and its warm invoke 2 to 14% dearer. That is less than separate machines had suggested.
+The causes are not settled, since the rows overlap. The peak points to the proposed victims, but without them far more leases were cold. Nothing was changed.
+
+Our guess was this. A host whose best victim is in use has all its seats ranked at every sweep, even if nothing starts, and at the peak that may be every host.
+Ranking only after a search has visited the host would avoid that.
+
+## The queue was the cost
+
+**That guess was wrong.** Of 727 samples of the deciding thread at the peak, ranking had 3. Trees, copying and allocating had 270, and most of those are the fair queue's, through which every acquire passes there.
+Each tenant's items were a tree of their own, so most acquires allocated a node of several KB. Items now lie in one slab, linked by tenant.
+
+These took turns in one cluster on a quiet machine, with new callers for each 1.5 s. The lease's p99 there was 245 µs. bd181659 has the switches.
+
+| | Peak, thousands a second | Mean |
+|---|---|---|
+| Trees | 613, 521, 578, 512, 619 | 569 |
+| **The slab** | 510, 539, 570, 674, 636 | 586 |
+| And ranking only hosts that a search has visited | 570, 722, 723, 679, 626 | 664 |
+
+Work that takes 0.4% of the thread can't gain 13%, so we take the last two rows for one design, and their gap for noise. We did not keep the last, whose proposals are staler.
+
+**`settle` in parts,** one host to a step, cut the steps of over 300 µs in ten seconds of `owner_steps` from 22, 21 and 25 to 3, 3 and 0, on a busy machine. That is with a limit lowered every second,
+and even then those steps are 0.2% of the time, too little to set a p99. We did not keep it: it guards limits, and the simulation and the model checker take a tick as one step, so they would not check it.
+
+## Reading ahead
+
+A release misses the cache on its seat, and then on counts that only the seat names. The node now reads the seats of 64 messages, and then their counts, before it handles them, so that the misses overlap.
+Here the variants took turns of 0.25 s within one peak. Each figure is the mean of twelve turns, in thousands a second. The host took 11 s, and the lease's p99 was 356 µs.
+
+| Trees | The slab | The slab, ranking only searched hosts | **The slab, reading ahead** |
+|---|---|---|---|
+| 431, 491, 521 | 454, 531, 530 | 459, 541, 609 | 486, 619, 612 |
+
+So the slab gains 2 to 8%, and reading ahead 7 to 17% more. Single turns of one variant ranged from 416 to 757, so trust neither closely. **600,000 is still not reached in every run.**
+
+## Against e917dc1
+
+bd08c7f5 has the slab, and does not read ahead. It took turns with e917dc1 in `warm --brief --stretch 0.4`, on a quiet machine. nginx's figures are in brackets.
+
+| µs | e917dc1 | bd08c7f5 | In hops |
+|---|---|---|---|
+| CPU | 264 (44), 282 (46), 406 (50) | 146 (49), 159 (50), 218 (56) | **3.0, 3.1, 3.9** |
+| Serial p50 | 574 (155), 568 (159), 623 (165) | 440 (165), 477 (173), 499 (191) | **2.7, 2.8, 2.6** |
+
+The host then took 219 s from three runs of `leases --cases bare,pause --stretch 0.4`. Their p99 was **791, 4,212** and 273 µs, and 10 to 100 ms through front-ends. They peaked at **467,000, 357,000 and 460,000.**
+None refused an invoke after the pause. TLS and `overload` were not run with the slab, and one `region` gave no figures in the 200 s that we allowed it.

@@ -8,7 +8,7 @@ commit 280e490, on a 32-core Intel Xeon virtual machine that ran nothing else. E
 A checkout that loads an AWS SDK, an HTTP client and a validation library, and uses them in every invoke, rises evenly from no sandbox to its peak in ten seconds and
 holds. Runs last a second on average. Other tenants on the same hosts send skewed traffic, first alone and then through the sale. Sandboxes are real, with all isolation on.
 A *wait* runs from when the client was due to send, less the time that the handler was meant to sleep. So it includes the purchase's own 2 to 3 ms of CPU, and a failure counts as infinite.
-[The lab](../docs/lab.md#the-sale) defines the rest, and [the journal](sale-bottlenecks.md) explains the results.
+[The lab](../crates/lab/README.md#the-sale) defines the rest, and [the journal](sale-bottlenecks.md) explains the results.
 
 ### Since the fixes for correctness
 

@@ -2,7 +2,7 @@
 
 **The lab's headline sale uses a Python handler that loads boto3, requests and pydantic, and uses all three in every invoke.**
 A Node handler does the same with the AWS SDK, axios and zod. The CPU time of a purchase counts as added wait, priming is off
-unless asked for, and every purchase is verified. [docs/lab.md](../docs/lab.md#the-sale) defines the figures.
+unless asked for, and every purchase is verified. [crates/lab/README.md](../crates/lab/README.md#the-sale) defines the figures.
 
 ## The problem
 

@@ -117,3 +117,9 @@ These were not measured again. † is from before this release.
 | Loading four million versions, eight nodes at once: control and placement; the others | `versions` | | 20 s; 8 s |
 
 A front-end, placement, control or dispatcher node needed about 108 MB for the catalog of 40,000 tenants, and an idle Python sandbox 2.3 MB. †
+
+## Single runs of 0.3.0
+
+These were of its last build, which paces spare sandboxes, on the same kind of machine. They did not take turns with another build, and only these figures were kept.
+Buyers' p99 was 11.9 ms in the Python sale with default settings, where other tenants' was 1.52 times its quiet value. It was 12.9 with `SnapStart`, and 34 beside the hostile tenant.
+In two sales at once it was 36, and 0.016% of other tenants' invokes failed.

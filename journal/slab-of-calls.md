@@ -82,5 +82,19 @@ No switch that is off by default is left on this path. `frontend_link_threads` a
 ## Not tried
 
 - Switching the slab on and off within one peak, which would cancel the drift.
-- Profile-guided optimization. It needs a profile in the repository, or a second build.
-- Waking a sandbox on the worker's own core. Linux offers that only to seccomp's listeners, and init is already a sandbox's one listener.
+- Timing a profile-guided build. We made one, which takes two builds, runs of the lab and an `llvm-profdata` as new as rustc's LLVM. Killed nodes leave profiles only in continuous mode,
+  and those merge only without value profiling. Fat linking with one unit of code [once gained 3 to 4%](invoke-cost.md#what-did-not). It now took 20 minutes on a very busy machine, and was not timed again.
+
+## Whose time `region` takes
+
+Five seconds of `perf` on the whole of a quiet machine, at full size, while it held 85% of its peak:
+
+| | Share of the machine | Of which the kernel | Largest functions |
+|---|---|---|---|
+| Front-ends | 33% | 26% | Polling futures 9%, `memmove` 5%, `malloc` 5%, admission's ledgers 4% |
+| Workers | 20% | 23% | Polling a run, with its simulated sandbox, 19%; the lab's other code 6%; counting usage 8% |
+| The generator | 13% | 17% | Signing 10% |
+| Placement | 12% | 38% | `memmove` 4%, a host's counts 4% |
+| Idle | 16% | | |
+
+So the lab has about a fifth of the busy time, and the product the rest. Even with no lab and no idle core the machine would serve only 1.6 times as much, where the million needs 2.3.

@@ -80,6 +80,8 @@ let waitsInEventLoop = HAS_EXTENSIONS;
 
 async function main() {
   searchLayersAfterNodePath();
+  // So it is with `--frozen-intrinsics`.
+  if (Object.isFrozen(console)) globalThis.console = { ...console };
   for (const level of LOG_LEVELS) console[level.toLowerCase()] = (...values) => log(level, values);
   console.log = console.info;
   for (const name of ["stdout", "stderr"]) makeSynchronous(name);
@@ -279,6 +281,7 @@ function importExactly(template, mode) {
 }
 
 function loadTemplateSupport() {
+  refuseToCloneIf(Object.isFrozen(Math) && "`--frozen-intrinsics` would give all clones the same random numbers");
   try {
     const template = require("./node/template.cjs");
     refuseToCloneIf(template.checkPlatform());

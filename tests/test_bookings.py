@@ -94,6 +94,18 @@ def test_two_tenants_cannot_book_the_same_seats(cluster):
     second.deregister_scalable_target(**TARGET)
 
 
+def test_a_booking_must_fit_the_seats_that_workers_have_files_for(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    cluster.cli("node", "stop", "worker-0")
+    cluster.cli("node", "start", "worker-0", through=["prlimit", "--nofile=700"])
+    cluster.until_serving()
+    scaling = registered(cluster.new_tenant(1000))
+
+    with refused(400, "ValidationException", "the cluster has room for"):
+        book(scaling, "open", "at(2097-06-01T09:00:00)", 60)
+    book(scaling, "open", "at(2097-06-01T09:00:00)", 10)
+
+
 def test_a_booking_in_the_file_ends_with_what_was_provisioned_before(tenant, tmp_path):
     tenant.cli("init", "python", "sample", cwd=tmp_path)
     file = tmp_path / "sample/lanternfish.toml"

@@ -8,6 +8,7 @@ PAGES = [
     *ROOT.glob("*.md"),
     *ROOT.glob("docs/*.md"),
     *ROOT.glob("journal/**/*.md"),
+    ROOT / "audit/README.md",
     *ROOT.glob("crates/*/README.md"),
     *ROOT.glob("examples/*/*.md"),
 ]

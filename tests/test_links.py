@@ -5,7 +5,7 @@ import ssl
 import time
 
 import pytest
-from harness import Caller, run
+from harness import Caller, eventually, run
 from harness.links import Nats, dial, secured
 
 KEYS = "/lanternfish/v1/keys"
@@ -84,7 +84,6 @@ def test_a_worker_can_neither_change_nor_overhear_what_nats_holds(cluster, calle
         assert nats_says(cluster, callers[stranger], b"") == "refused"
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/stolen_frontend_writes_code.md")
 def test_a_front_end_cannot_have_nats_write_beyond_its_subjects(own_cluster):
     cluster = own_cluster("--workers", 1, "--partitions", 1)
     cluster.kill_all("dispatcher")
@@ -94,6 +93,31 @@ def test_a_front_end_cannot_have_nats_write_beyond_its_subjects(own_cluster):
         thief.heard(b"PUB $JS.API.STREAM.CREATE.RELAY event.0.forged 2\r\n{}\r\n")
         time.sleep(0.2)
         assert b"forged" not in control.request("$JS.API.STREAM.INFO.EVENTS_0", b'{"subjects_filter": ">"}')
+
+
+@pytest.mark.parametrize("role", ["frontend", "dispatcher"])
+def test_neither_a_stream_nor_a_reply_takes_a_role_beyond_its_subjects(own_cluster, role):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    thief, control = (Nats(cluster, cluster.credentials(it)) for it in (role, "control"))
+    eventually(lambda: b'"state"' in control.request("$JS.API.STREAM.INFO.EVENTS_0"))
+    assert b'"state"' in control.request("$JS.API.STREAM.CREATE.OTHER", b'{"name": "OTHER"}')
+
+    for call, body in [
+        (b"$JS.API.STREAM.CREATE.RELAY", b'{"name": "RELAY"}'),
+        (b"$JS.API.STREAM.UPDATE.EVENTS_1", b'{"name": "EVENTS_1", "subjects": ["RELAY.>"]}'),
+        (b"$JS.API.CONSUMER.CREATE.EVENTS_0", b'{"stream_name": "EVENTS_0", "config": {}}'),
+        (b"$JS.API.STREAM.INFO.EVENTS_0", b"{}"),
+        (b"$SYS.REQ.USER.INFO", b""),
+        (b"event.0.new", b"{}"),
+        (b"$JS.API.DIRECT.GET.EVENTS_0", b'{"seq": 1}'),
+    ]:
+        thief.heard(b"PUB %s OTHER %d\r\n%s\r\n" % (call, len(body), body))
+        # This is answered after the first.
+        thief.request(call.decode(), body)
+
+    assert b'"messages":0' in control.request("$JS.API.STREAM.INFO.OTHER")
+    assert b"RELAY" not in control.request("$JS.API.STREAM.LIST")
+    assert b"Permissions Violation" in thief.request("$JS.API.STREAM.PURGE.OTHER")
 
 
 def test_a_front_end_that_has_not_heard_of_a_revocation_lets_no_new_key_be_made(cluster, tenant):

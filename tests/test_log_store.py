@@ -301,6 +301,30 @@ def test_a_read_fails_while_the_bucket_hides_its_newest_lines_from_a_successor(o
         assert diary.given == printed(diary.tenant) == diary.printed
 
 
+def test_and_when_the_only_node_that_knows_of_them_is_slow(own_cluster):
+    cluster = own_cluster(*SMALL)
+    tenant = printer(cluster)
+    # The worker sends a shard's next lines only once it has the receipt for the last.
+    for text in "confirmed", "next":
+        say(tenant, text)
+
+    cluster.signal(cluster.node("worker-0"), SIGSTOP)
+    for node in cluster.kill_all("control"):
+        shutil.rmtree(node["data_dir"], ignore_errors=True)
+    for segment in cluster.dir.glob("data/bucket/logs/*/segments/*.v1"):
+        segment.unlink()
+    for node in cluster.nodes("control"):
+        cluster.cli("node", "restart", node["name"])
+    eventually(lambda: tenant.cli("list", check=False).returncode == 0)
+    with ThreadPoolExecutor() as pool:
+        read = pool.submit(tenant.cli, "logs", "sample", check=False)
+        time.sleep(2)
+        cluster.signal(cluster.node("worker-0"), SIGCONT)
+
+    assert read.result().returncode != 0
+    eventually(lambda: "missing" in tenant.cli("logs", "sample", check=False).stderr)
+
+
 def test_and_when_only_etcd_or_a_workers_disk_knows_of_them(own_cluster):
     cluster = own_cluster(*SMALL)
     logs = cluster.dir / "data/bucket/logs"
@@ -377,6 +401,22 @@ def test_a_worker_that_dies_says_so_in_the_logs_of_the_functions_that_were_print
     assert printed(idle) == ["long ago", "now"]
 
 
+def test_a_function_that_had_only_a_template_on_a_lost_worker_is_not_told(own_cluster):
+    cluster = own_cluster(*SMALL)
+    idle, busy = printer(cluster), printer(cluster)
+    template = "/lanternfish/v1/functions/sample/template"
+    eventually(lambda: idle.http("GET", template).json()["state"] == "ready")
+    say(busy, "before")
+
+    cluster.kill_all("worker")
+    shutil.rmtree(cluster.dir / "data/worker-0/unsent-logs", ignore_errors=True)
+    cluster.cli("node", "restart", "worker-0")
+
+    eventually(lambda: "was lost" in "".join(printed(busy)))
+    say(idle, "now")
+    assert printed(idle) == ["now"]
+
+
 def test_control_nodes_say_so_for_a_worker_that_loses_its_disk(own_cluster):
     cluster = own_cluster(*SMALL)
     busy = printer(cluster)
@@ -406,6 +446,52 @@ def test_a_function_is_told_of_a_lost_worker_though_it_was_silent_or_the_control
         cluster.until_serving()
 
         eventually(lambda tenant=tenant: "may be missing" in tenant.cli("logs", "sample", check=False).stdout)
+
+
+def test_a_function_is_told_though_it_first_ran_after_its_worker_lost_the_control_nodes(own_cluster):
+    cluster = own_cluster(*SMALL)
+    say(printer(cluster), "the control nodes have heard of the worker")
+    tenant = printer(cluster)
+
+    for control in cluster.nodes("control"):
+        cluster.signal(control, SIGSTOP)
+    # The worker misses two heartbeats.
+    time.sleep(8)
+    tenant.invoke(event={"text": "never stored"}).result
+    cluster.kill_all("worker")
+    for control in cluster.nodes("control"):
+        cluster.signal(control, SIGCONT)
+
+    until_told(tenant, "may be missing")
+
+
+def test_a_worker_that_is_stopped_after_the_control_nodes_is_not_called_lost(own_cluster):
+    cluster = own_cluster(*SMALL)
+    tenant = printer(cluster)
+    say(tenant, "before")
+
+    for name in "control-0", "control-1":
+        cluster.cli("node", "stop", name)
+    tenant.invoke(event={"text": "on its disk"}).result
+    cluster.cli("node", "stop", "worker-0")
+    for name in "control-0", "control-1":
+        cluster.cli("node", "start", name)
+    until_told(tenant, "may be missing")
+    cluster.cli("node", "start", "worker-0")
+
+    until_told(tenant, "on its disk")
+    assert "lost" not in "".join(printed(tenant))
+    until_told(tenant, "is back, and has kept")
+
+
+def until_told(tenant, text):
+    """A worker's silence is announced after a minute."""
+
+    def is_told():
+        time.sleep(0.5)
+        return text in tenant.cli("logs", "sample", check=False).stdout
+
+    eventually(is_told, within=150)
 
 
 def test_a_worker_that_is_killed_as_it_answers_loses_and_repeats_no_line_of_a_finished_run(own_cluster):

@@ -238,21 +238,36 @@ while os.path.exists(file):
             time.sleep(0.5)
 
 
-def test_a_large_tenants_idle_sandboxes_do_not_keep_the_workers_last_files(own_cluster):
-    # That is enough for 19 sandboxes, and it has 400 seats.
-    cluster = restart_worker(own_cluster(*ONE_WORKER, "--set=keep_alive_s=3600"), "prlimit", "--nofile=600")
-    large, small = cluster.new_tenant(), cluster.new_tenant()
-    for tenant in large, small:
+def test_a_large_tenants_sandboxes_do_not_keep_the_workers_last_files(own_cluster):
+    # That is enough for 27 sandboxes, and it is set to have 400 seats.
+    limit = f"--nofile={600 if os.geteuid() == 0 else 667}"
+    cluster = restart_worker(own_cluster(*ONE_WORKER, "--set=keep_alive_s=3600"), "prlimit", limit)
+    large, small, newcomer = tenants = [cluster.new_tenant() for _ in range(3)]
+    for tenant in tenants:
         tenant.deploy(Timeout=120)
     small.invoke()
 
-    with ThreadPoolExecutor(24) as pool, Hold() as hold:
-        for count in range(1, 25):
-            pool.submit(large.invoke, event=hold.event)
-            eventually(lambda count=count: hold.runs == count)
+    def start_run(tenant, hold):
+        """Returns the status if it is refused."""
+        before = hold.runs
+        run = pool.submit(tenant.http, "POST", "/2015-03-31/functions/sample/invocations", hold.event)
+        eventually(lambda: hold.runs > before or run.done())
+        return run.result().status if run.done() else None
 
-    eventually(lambda: 0 < cluster.metric("placement", "lanternfish_resident_sandboxes") <= 19)
-    assert small.invoke().result["runs"] == 2
+    with ThreadPoolExecutor(40) as pool, Hold() as lasting:
+        assert not start_run(large, lasting)
+        with Hold() as passing:
+            assert [start_run(large, passing) for _ in range(23)] == [None] * 23
+        # Its version is still at work, and its idle sandboxes give way all the same.
+        eventually(lambda: cluster.metric("placement", "lanternfish_live_leases") == 1)
+        assert [start_run(newcomer, lasting) for _ in range(6)] == [None] * 6
+        assert small.invoke().result["runs"] == 2
+
+        assert next(filter(None, (start_run(large, lasting) for _ in range(21))), None) == 503
+        assert small.invoke().result
+        assert cluster.metric("placement", "lanternfish_resident_sandboxes") <= 27
+
+    assert "Too many open files" not in (cluster.dir / "logs/worker-0.log").read_text()
 
 
 def test_a_version_beyond_its_tenants_share_of_templates_falls_back_until_there_is_room(own_cluster):

@@ -95,6 +95,17 @@ def handler(event, context):
     os.write(opener, bytes(len(children)))
     return sum(os.WIFSTOPPED(os.waitpid(child, os.WUNTRACED)[1]) for child in children)
 """
+SAVES = """
+import os, tempfile, time
+
+def handler(event, context):
+    with tempfile.TemporaryFile(buffering=0) as file:
+        if "hold" in event:
+            os.mknod(hold := "/tmp/" + event["hold"])
+            while os.path.exists(hold):
+                time.sleep(0.02)
+        return sum(file.write(bytes(1 << 20)) for _ in range(event["mb"])) >> 20
+"""
 BUYS = """
 import time
 
@@ -315,6 +326,42 @@ def test_invokes_that_need_memory_for_a_moment_outlive_a_hog_that_grows_again_an
                     hog.invoke(event={"children": 20})
 
     at_once(3, repeat)
+
+
+def test_a_system_call_within_its_tenants_share_is_not_refused_what_a_hog_has_borrowed(small_machine):
+    cluster = small_machine(800)
+    hog, shop = tenant_in(cluster, concurrency=1), cluster.new_tenant()
+    shop.deploy(code=zip_of({"index.py": SAVES}), Timeout=100)
+
+    with ThreadPoolExecutor() as pool, Hold() as hold:
+        pool.submit(hog.invoke, event=hold.event | {"mb": 600, "pause": 0.02})
+        eventually(lambda: hold.runs)
+
+        assert shop.invoke(event={"mb": 250}).result == 250
+
+
+def test_a_system_call_that_is_refused_before_the_worker_looks_is_not_the_handlers_error(small_machine):
+    if os.path.exists("/sys/fs/cgroup/cgroup.controllers"):
+        pytest.skip("cgroup v2 refuses nothing at a grant")
+    cluster = small_machine(800)
+    shop, worker = cluster.new_tenant(), cluster.node("worker-0")
+    shop.deploy(code=zip_of({"index.py": SAVES}), Timeout=100, EphemeralStorage={"Size": 1024})
+
+    def was_refused():
+        tenants = cluster.cgroup.glob("lanternfish-*/*/memory.failcnt")
+        return any(int(count.read_text()) for count in tenants) and held_mb(cluster) < 200
+
+    with ThreadPoolExecutor() as pool, Hold() as hold:
+        run = pool.submit(shop.invoke, event=hold.event | {"mb": 700})
+        eventually(lambda: hold.runs)
+        cluster.signal(worker, SIGSTOP)
+        try:
+            hold.release()
+            eventually(was_refused)
+        finally:
+            cluster.signal(worker, SIGCONT)
+
+    assert run.result().error["errorType"] == "Lanternfish.OutcomeUnknown"
 
 
 def test_a_large_run_outlives_a_larger_tenants_many_small_ones(small_machine):

@@ -1,1 +1,1 @@
-"""Promises that no workload reaches, each tried on a small local cluster. See docs/audit.md."""
+"""Promises that no workload reaches, each tried on a small local cluster. See audit/README.md."""

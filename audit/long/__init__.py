@@ -1,1 +1,1 @@
-"""A second workload, with faults of over a minute and half-alive nodes. See docs/audit.md."""
+"""A second workload, with faults of over a minute and half-alive nodes. See audit/README.md."""

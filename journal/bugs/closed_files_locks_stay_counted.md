@@ -13,3 +13,6 @@ Open. It is what [allowing such locks](partial_ofd_lock_is_refused.md) leaves.
 
 **Weighed, and not built:** Init could keep a copy of each such file, and unlock it once the tenant has none. But a lock would then outlive its `close` for every honest program. Or it could count by inode, and at the limit
 ask `F_OFD_GETLK` whether each still has any. That would do for files that still have a name, and not for deleted ones.
+
+A whole fix needs to learn of one open file's end without keeping it open. An epoll does that, but refuses regular files. inotify tells of deleted inodes and of closes, but not whose. And `F_OFD_GETLK` shows only one of several
+read locks that overlap. So a file on which one lock always remains would still use up the count.

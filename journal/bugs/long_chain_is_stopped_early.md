@@ -24,6 +24,9 @@ Counts outside the header can't keep both promises either. A chain's next call m
 while the stores are out. A call that can't read its counts then is refused, which is this bug again, or is let through, which lets a loop run. Nor could they ever be deleted safely, since nothing says that a chain has
 ended. And a function writes its own header, so it can have each call overflow it: one sandbox made 360 such calls a second, which would be 4 MB a second to keep.
 
+One design would fit. If each function had a stored number below 10,000, five bits for each would take 8.2 KiB, and a revision in the header would tell a reused number from an old one. But a front-end that is cut off from etcd
+lacks new functions' numbers, and one that restarted meanwhile lacks nearly all. It would count those by name, as now. So that needs a new stored format, and leaves the bug for outages. It was not built.
+
 **Test:** `test_a_chain_through_many_functions_is_not_taken_for_a_loop` in `tests/test_calls_from_functions.py`, whose last case is expected to fail, and
 `no_function_of_a_loop_runs_more_than_sixteen_times` in `crates/invoker`.
 

@@ -3,7 +3,7 @@
 Open only for a tenant that is above its share: [grants now add up](../memory-grants.md), and the three tests below are plain ones in `test_small_machine.py`.
 What is left is what `test_a_large_run_outlives_a_larger_tenants_many_small_ones` asks for. The rest describes it as it was.
 
-**Showed:** Two scripts in `tests/known_bugs/worker/`, on 800 MB. `hog_that_grows_again_and_again_kills_neighbours_runs`: a
+**Showed:** Two scripts, on 800 MB. `hog_that_grows_again_and_again_kills_neighbours_runs`: a
 neighbour whose invokes each take 60 MB loses 3 to 7% of them (28% at 7454c13). `much_smaller_tenants_growth_kills_large_tenants_runs`: a sale
 that holds 575 MB loses some runs when another tenant grows to 300. Three or four tenants that grow at once do the same. And a run that grows is
 killed once its tenant holds three quarters of what the largest does: beside twelve runs of 40 MB, at 326 MB.

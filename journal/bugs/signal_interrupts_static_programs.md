@@ -15,3 +15,5 @@ descriptor's number and not its file.
 
 **Weighed, and not built:** Landlock could replace init for `bind`, and inodes of a sandbox's own for `flock`. But `connect` must stop, so that its socket can be swapped. The only stop that no signal ends is a tracer's, and then every
 signal and new thread would wait for init.
+
+`SECCOMP_RET_TRAP` needs a handler inside the program, which `execve` removes. Forcing `SA_RESTART` on every handler would break programs that end a `read` with an alarm.

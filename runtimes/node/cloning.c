@@ -30,13 +30,15 @@ size_t uv_req_size(int type);
 static int (*reseed_openssl)(void);
 static void *(*current_isolate)(void);
 static void (*collect_all_garbage)(void *isolate);
+static void (*request_collection)(void *isolate, int is_minor);
 
 // init() returns undefined, or else why this platform is not supported.
 static napi_value init(napi_env env, napi_call call) {
   reseed_openssl = dlsym(RTLD_DEFAULT, "RAND_poll");
   current_isolate = dlsym(RTLD_DEFAULT, "_ZN2v87Isolate10GetCurrentEv");
   collect_all_garbage = dlsym(RTLD_DEFAULT, "_ZN2v87Isolate21LowMemoryNotificationEv");
-  if (!reseed_openssl || !current_isolate || !collect_all_garbage)
+  request_collection = dlsym(RTLD_DEFAULT, "_ZN2v87Isolate34RequestGarbageCollectionForTestingENS0_21GarbageCollectionTypeE");
+  if (!reseed_openssl || !current_isolate || !collect_all_garbage || !request_collection)
     return string_value(env, "this build of Node does not export the functions that cloning needs");
   return string_value(env, threads_init());
 }
@@ -44,6 +46,13 @@ static napi_value init(napi_env env, napi_call call) {
 static napi_value collect_garbage(napi_env env, napi_call call) {
   collect_all_garbage(current_isolate());
   // Compiling a bundle leaves tens of megabytes there.
+  malloc_trim(0);
+  return NULL;
+}
+
+// collectWithoutShrinking() needs `--expose-gc`, or else V8 aborts.
+static napi_value collect_without_shrinking(napi_env env, napi_call call) {
+  request_collection(current_isolate(), false);
   malloc_trim(0);
   return NULL;
 }
@@ -130,6 +139,7 @@ static napi_value get_pid(napi_env env, napi_call call) { return number_value(en
 ADDON_INIT(napi_env env, napi_value exports) {
   export_function(env, exports, "init", init);
   export_function(env, exports, "collectGarbage", collect_garbage);
+  export_function(env, exports, "collectWithoutShrinking", collect_without_shrinking);
   export_function(env, exports, "reseed", reseed);
   export_function(env, exports, "park", park);
   export_function(env, exports, "allowClosing", allow_closing);

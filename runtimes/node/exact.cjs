@@ -12,6 +12,7 @@ const Module = require("node:module");
 const crypto = require("node:crypto");
 const builtIns = require("./built-ins.cjs");
 const callers = require("./callers.cjs");
+const heap = require("./heap.cjs");
 const mathRandom = require("./math-random.cjs");
 const precompile = require("./precompile.cjs");
 const renewal = require("./renewal.cjs");
@@ -76,7 +77,9 @@ exports.runImport = async function (file, isEsModule, load) {
   // Node notes the time at which its event loop starts.
   await new Promise(setImmediate);
   cpuAtFirst = cpuUsage();
-  runtime.refuse(native.beginWatch(lastSafePoint, describePlace));
+  // The kernel's copy is gone if `--title` has been written over it.
+  const commandLine = Buffer.from([process.argv0, ...process.execArgv, ...process.argv.slice(1), ""].join("\0"));
+  runtime.refuse(native.beginWatch(lastSafePoint, describePlace, commandLine));
   if (!(await precompile.compileFrom(file, isEsModule))) native.restart("a module that can't be linked");
   isWatching = true;
   passSafePoint();
@@ -168,8 +171,7 @@ function fork(reason) {
     // Clones then find these compiled.
     mathRandom.reseed({ keepsContexts: false });
     renewal.renew();
-    // This also ends any collection that is under way, and shrinks the young generation.
-    native.collectGarbage();
+    heap.collect();
     tiering.delay();
     const hasOwnLogStream = ENV.AWS_LAMBDA_LOG_STREAM_NAME === FIRST_LOG_STREAM;
     for (const deadline = uptime() + PARK_TIMEOUT_S; !native.park(); ) {

@@ -33,6 +33,8 @@ exports.cache = function (knownOf) {
 
   // With this flag, `process.binding` would print a warning.
   if (`${process.env.NODE_OPTIONS}`.includes("deprecation") || process.env.NODE_PENDING_DEPRECATION) return;
+  // And under the permission model it would throw.
+  if (process.permission) return;
   const binding = /** @type {any} */ (process).binding("fs");
   const { readFileUtf8 } = binding;
   binding.readFileUtf8 = (/** @type {unknown} */ file, /** @type {number} */ flags) =>

@@ -28,5 +28,7 @@ v8.setFlagsFromString = new Proxy(v8.setFlagsFromString, {
   },
 });
 
+exports.hasOwnFlags = () => hasOwnFlags;
+
 /** Called once the template has set its last flag. */
 exports.delay = () => void (hasOwnFlags || addon.raiseThreshold(FACTOR));

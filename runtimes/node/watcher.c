@@ -140,9 +140,8 @@ static bool divert_getenv(void) {
   return has_seen_variable;
 }
 
-// Reads a file of strings that each end in a zero byte.
-static char **read_strings(const char *path) {
-  FILE *file = fopen(path, "re");
+// Reads a file of strings that each end in a zero byte, and closes it.
+static char **read_strings(FILE *file) {
   MUST(file);
   char **strings = NULL;
   for (size_t count = 0;; count++) {
@@ -155,16 +154,19 @@ static char **read_strings(const char *path) {
   }
 }
 
-// beginWatch(safePoint: Uint32Array, describePlace) returns undefined, or else why nothing can be watched.
+// beginWatch(safePoint: Uint32Array, describePlace, commandLine: Buffer) returns undefined, or else why nothing can be watched.
 static napi_value begin_watch(napi_env env, napi_call call) {
-  napi_value arguments[2];
-  napi_get_cb_info(env, call, &(size_t){2}, arguments, NULL, NULL);
+  napi_value arguments[3];
+  void *command_line;
+  size_t command_line_bytes;
+  napi_get_cb_info(env, call, &(size_t){3}, arguments, NULL, NULL);
   MUST(!napi_get_buffer_info(env, arguments[0], (void **)&safe_point, NULL));
   MUST(!napi_create_reference(env, arguments[1], 1, &describe_place));
+  MUST(!napi_get_buffer_info(env, arguments[2], &command_line, &command_line_bytes));
   script_env = env;
   main_thread = pthread_self();
-  first_arguments = read_strings("/proc/self/cmdline");
-  first_environment = read_strings("/proc/self/environ");
+  first_arguments = read_strings(fmemopen(command_line, command_line_bytes, "r"));
+  first_environment = read_strings(fopen("/proc/self/environ", "re"));
   purity_init();
   deferred_ids_begin(start_again);
   clock_observer = dlsym(RTLD_DEFAULT, "lanternfish_draw_observer");

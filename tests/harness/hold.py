@@ -1,4 +1,5 @@
 import contextlib
+import errno
 import os
 import uuid
 
@@ -29,8 +30,15 @@ class Hold:
 
     def release(self):
         for file in self._files():
-            with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # Its sandbox has just died.
+            try:
                 os.unlink(file)
+            except (FileNotFoundError, ProcessLookupError):
+                pass  # Its sandbox has just died.
+            except OSError as error:
+                if error.errno != errno.EROFS:
+                    raise
+                # That process has just given up its view of /tmp, but another of the sandbox's may have one.
+                return self.release()
 
     def _files(self):
         """One for each sandbox, however many processes it has."""

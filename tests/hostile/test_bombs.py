@@ -43,7 +43,7 @@ def test_a_fork_bomb_dies_with_its_invoke(fresh):
     function = fresh(Timeout=5, MemorySize=512)
     function.mark_sandbox()
     answer = function.attack("fork_bomb")
-    assert answer.error["errorType"] in ("Sandbox.Timedout", "Runtime.OutOfMemory")
+    assert answer.error["errorType"] in ("Sandbox.Timedout", "Runtime.OutOfMemory"), answer.error
     eventually(lambda: "forking" in function.tenant.cli("logs", function.name).stdout)
     function.until_marked_sandbox_is_gone()
 
@@ -112,6 +112,18 @@ def test_a_daemon_is_frozen_between_invokes(fresh):
     assert sum(os.path.exists(f"/proc/{pid}/root/tmp/times") for pid in function.pids()) == 2
 
     eventually(lambda: function.got("nothing") and times.stat().st_mtime > frozen_at)
+
+
+def test_a_sandbox_whose_system_calls_outlast_its_freeze_is_killed(fresh):
+    function = fresh(MemorySize=512, Timeout=60)
+    function.mark_sandbox()
+    # On many cores the calls would be over before the freeze.
+    os.sched_setaffinity(*function.pids(), {max(os.sched_getaffinity(0))})
+
+    function.got("leave_long_reads", 120)
+
+    function.until_marked_sandbox_is_gone()
+    assert function.got("nothing")
 
 
 @pytest.mark.parametrize("then, error", [("spin", "Sandbox.Timedout"), ("exit", "Runtime.ExitError")])

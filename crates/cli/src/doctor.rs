@@ -179,7 +179,8 @@ fn isolation(machine: &Machine, worker: &Node, scratch: &Path) -> Result<String>
 }
 
 fn open_files(worker: &Node, seats: u16) -> Result<String> {
-    let needed = sandbox::descriptors_per_sandbox() * worker.hosts.len() as u64 * u64::from(seats) + 1000;
+    let each = sandbox::descriptors_per_sandbox() + u64::from(sandbox::DESCRIPTORS_PER_MAILBOX);
+    let needed = each * worker.hosts.len() as u64 * u64::from(seats) + 1000;
     let limit = getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX);
     ensure!(limit >= needed, "a full worker needs {needed}, and `ulimit -Hn` allows {limit}");
     Ok(format!("{limit} allowed, {needed} needed"))

@@ -34,7 +34,7 @@ const REMOVED: &[Removed] = &[
         name: "simulated_sandboxes",
         default: "false",
         is_refused: true,
-        advice: "Simulated sandboxes are part of lanternfish-lab; see docs/lab.md",
+        advice: "Simulated sandboxes are part of lanternfish-lab; see crates/lab/README.md",
     },
 ];
 

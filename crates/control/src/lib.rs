@@ -71,7 +71,11 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
     let mirror = Mirror::start(&config).await?;
     let dispatchers = Bus::connect(&config)?;
     let store_clock = dispatchers.follow_clock();
-    let logs = LogService::start(&config, bucket.clone(), store_clock.clone(), mirror.clone()).await?;
+    let owners = owners::Owners::link(&config.topology, &identity);
+    let asked = owners.clone();
+    let last_leases = Box::new(move || Box::pin(asked.clone().last_leases()) as _);
+    let logs =
+        LogService::start(&config, bucket.clone(), store_clock.clone(), mirror.clone(), last_leases).await?;
     let clock = store_clock.clone();
     let clock = Box::new(move || clock.now_at_least() / 1000);
     let usage = UsageService::start(&config, bucket.clone(), clock, mirror.clone())?;
@@ -84,12 +88,12 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
             mirror.clone(),
             is_migrated,
         ),
-        owners: owners::Owners::link(&config.topology, &identity),
+        owners,
         code,
         logs: logs.clone(),
         usage: usage.clone(),
         log_retention_hours: config.settings.log_retention_hours,
-        sandboxes_per_host: config.settings.sandboxes_per_host,
+        seats: triggers::Seats::new(config.settings.sandboxes_per_host),
         store_clock,
         dispatchers,
         etcd: mirror.writer(&config).await?,
@@ -163,7 +167,7 @@ struct Control {
     logs: LogService,
     usage: UsageService,
     log_retention_hours: u32,
-    sandboxes_per_host: u16,
+    seats: triggers::Seats,
     dispatchers: Bus,
     store_clock: StoreClock,
     owners: owners::Owners,

@@ -1,12 +1,13 @@
 //! Questions for the placement nodes. All are asked, since only they know which owns a partition.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use model::{
-    Epoch, FunctionId, NodeConfig, PartitionId, PlacementId, Revision, Role, Seen, TenantId, TenantMetrics,
-    Topology, VersionId,
+    Epoch, FunctionId, HostId, NodeConfig, PartitionId, PlacementId, Revision, Role, Seen, TenantId,
+    TenantMetrics, Topology, VersionId,
 };
 use protocol::{
     AliasMove, Answer, InitCheck, PartitionStatus, PrewarmProgress, Query, TemplateState, Ticket,
@@ -180,6 +181,13 @@ impl Owners {
         };
         _ = timeout(STATUS_WITHIN, gather).await;
         answers.into_iter().collect()
+    }
+
+    /// Each host's address, and the time since its last lease.
+    pub async fn last_leases(self) -> Vec<(HostId, IpAddr, Duration)> {
+        let partitions = self.status().await.into_iter().flat_map(|(_, partitions)| partitions);
+        let hosts = partitions.flat_map(|partition| partition.hosts);
+        hosts.filter_map(|it| Some((it.host, it.worker?.ip(), it.since_last_lease?))).collect()
     }
 
     async fn converse(

@@ -7,6 +7,9 @@
 //! peak and a quarter, up to its share by weighted max-min fairness. What it holds beyond that is borrowed, and borrowers
 //! must leave some headroom. A tenant that has waited a while is *starved*. The scheduler then evicts idle sandboxes, and if
 //! there are none, [one tenant](choose_victim) loses a run.
+//!
+//! With cgroup v1 a system call can't wait, and fails. So what one tenant has borrowed is the others' *credit*: they can pass their
+//! grants by that much, and if the worker runs out before they have been frozen, the kernel kills the borrower's processes.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -23,6 +26,8 @@ pub struct MemorySample {
     pub concurrency_limit: u32,
     /// Its sandboxes, templates and `/tmp`s, without the cached files that the kernel can drop.
     pub held: u64,
+    /// The part of that in `/tmp` and shared memory, which outlives a process.
+    pub shared: u64,
     /// The one that is in force.
     pub grant: u64,
     pub sandboxes: u64,
@@ -46,6 +51,7 @@ pub struct MemoryDecision {
     pub oom_victim: Option<TenantId>,
     /// What each tenant can hold and still be owed memory.
     owed_up_to: BTreeMap<TenantId, u64>,
+    credits: BTreeMap<TenantId, u64>,
     /// How soon an active tenant could reach its grant.
     pub next_round: Duration,
 }
@@ -62,6 +68,11 @@ impl MemoryDecision {
         (grant + self.max_overshoot_of(tenant)).max(self.owed_up_to.get(&tenant).copied().unwrap_or(0))
     }
 
+    /// How far a tenant can pass its grant before it is refused memory, once the kernel knows the [victim](Self::oom_victim).
+    pub fn credit_of(&self, tenant: TenantId) -> u64 {
+        self.credits.get(&tenant).copied().unwrap_or(0)
+    }
+
     /// Whether a tenant that is so far above its grant must be frozen. One that is owed memory is, where another would be killed.
     pub fn must_freeze(&self, tenant: TenantId, overshoot: u64) -> bool {
         overshoot > self.max_overshoot && self.owed.contains(&tenant)
@@ -72,6 +83,7 @@ impl MemoryDecision {
 pub struct MemoryController {
     tenants: BTreeMap<TenantId, History>,
     max_overshoot: u64,
+    victims_lead: f64,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -83,6 +95,12 @@ struct History {
 }
 
 impl MemoryController {
+    /// For a worker whose grants can refuse memory. The kernel takes each process of the [victim](MemoryDecision::oom_victim) to
+    /// be larger by `victims_lead`, which is a part of the worker's memory.
+    pub fn with_credit(victims_lead: f64) -> Self {
+        Self { victims_lead, ..Self::default() }
+    }
+
     /// `total` and `available` are the worker's. Every tenant that has a cgroup must have a sample.
     pub fn decide(
         &mut self,
@@ -129,8 +147,10 @@ impl MemoryController {
         }
         let large = large_holdings(samples, total);
         let (debtor, owed_up_to) = find_debtor(samples, &large, total).unzip();
+        let credits = divide_credit(samples, &grants, debtor, total, part(total, self.victims_lead));
         MemoryDecision {
-            oom_victim: debtor.filter(|_| available < part(total, NEAR_OOM)),
+            oom_victim: debtor.filter(|_| available < part(total, NEAR_OOM) || !credits.is_empty()),
+            credits,
             owed_up_to: owed_up_to.unwrap_or_default(),
             owed: find_owed(samples, &large, total),
             max_overshoot: self.max_overshoot.max(MIN_STEP),
@@ -228,6 +248,32 @@ fn find_debtor(
         (it.tenant, (bytes / step * step).max(part(total, SMALL_TENANT)))
     };
     Some((debtor, samples.iter().filter(|it| it.tenant != debtor).map(owed_up_to).collect()))
+}
+
+/// Divides among the other active tenants what the debtor would lose to each, if the two wanted the whole worker.
+/// The kernel might kill a process of over `lead` bytes in the debtor's place, so there is no credit where one could exist.
+fn divide_credit(
+    samples: &[MemorySample],
+    grants: &[u64],
+    debtor: Option<TenantId>,
+    total: u64,
+    lead: u64,
+) -> BTreeMap<TenantId, u64> {
+    let others = samples.iter().zip(grants).filter(|(it, _)| Some(it.tenant) != debtor);
+    let debtor = samples.iter().find(|it| Some(it.tenant) == debtor);
+    let Some(debtor) = debtor.filter(|_| others.clone().all(|(it, _)| it.held <= lead)) else {
+        return BTreeMap::new();
+    };
+    let (small, step) = (part(total, SMALL_TENANT), part(total, CREDIT_STEP).max(1));
+    let weight = |it: &MemorySample| u64::from(it.concurrency_limit.max(1));
+    let active = others.filter(|(it, _)| it.is_active);
+    let count = active.clone().count() as u64;
+    let credit = |(it, &grant): (&MemorySample, &u64)| {
+        let debtors_share = small + scale(total - 2 * small, weight(debtor), weight(debtor) + weight(it));
+        let borrowed = debtor.held.saturating_sub(debtors_share.max(debtor.shared));
+        (it.tenant, (borrowed / count).min(lead.saturating_sub(grant)) / step * step)
+    };
+    active.map(credit).filter(|&(_, bytes)| bytes > 0).collect()
 }
 
 fn slack_weight(sample: &MemorySample) -> u64 {

@@ -31,7 +31,7 @@ pub(crate) const MIN_QUOTA_CHANGE: f64 = 0.1;
 /// While this part of the cores is idle and there is no quota, tenants' CPU is not sampled.
 pub(crate) const QUIET_ABOVE_IDLE: f64 = 0.5;
 
-// These four are parts of a worker's memory.
+// These five are parts of a worker's memory.
 /// Granted to nobody. It is for the worker itself, and for what no cgroup is charged for.
 pub const FLOOR: f64 = 0.03;
 /// Kept from borrowers, for tenants that are within their reservations.
@@ -40,6 +40,8 @@ pub(crate) const HEADROOM: f64 = 0.04;
 pub(crate) const SMALL_TENANT: f64 = 0.125;
 /// With less than this available, the kernel is told whose processes to kill should the worker run out.
 pub(crate) const NEAR_OOM: f64 = 0.25;
+/// Credit is a multiple of this, since every change is a system call.
+pub(crate) const CREDIT_STEP: f64 = 1.0 / 128.0;
 /// A tenant's reservation is its peak of the last [`PEAK_LIFETIME`], times this.
 pub(crate) const PEAK_MARGIN: f64 = 1.25;
 pub(crate) const PEAK_LIFETIME: Duration = Duration::from_secs(10);

@@ -250,3 +250,29 @@ fn before_a_tenant_is_seen_to_grow_its_hard_limit_covers_its_share_and_the_hog_i
         assert!(decision.hard_limit_of(hog, worker.tenants[1].grant) + 10 * MB < TOTAL, "{decision:?}");
     }
 }
+
+fn credits_mb(limits: &[u32], wants_mb: &[u64], in_hogs_tmp_mb: u64) -> Vec<u64> {
+    let mut worker = Worker { controller: MemoryController::with_credit(0.5), ..Worker::with_limits(limits) };
+    worker.tenants[0].shared = in_hogs_tmp_mb * MB;
+    let decision = worker.rounds(50, wants_mb);
+    let credit = |it: &MemorySample| {
+        let credit = decision.credit_of(it.tenant);
+        assert!(credit == 0 || (decision.oom_victim == Some(TenantId(0)) && it.grant + credit <= TOTAL / 2));
+        credit / MB
+    };
+    worker.tenants.iter().map(credit).collect()
+}
+
+#[test]
+fn what_a_hog_has_borrowed_is_its_active_neighbours_credit() {
+    assert!(matches!(credits_mb(&[1000, 1000], &[800, 10], 0)[..], [0, 290..=300]));
+    assert!(matches!(credits_mb(&[1000; 4], &[800, 10, 10, 0], 0)[..], [0, 140..=150, 140..=150, 0]));
+    assert!(matches!(credits_mb(&[1, 1000], &[800, 10], 0)[..], [0, 380..=490]));
+}
+
+#[test]
+fn there_is_no_credit_that_killing_a_borrowers_processes_would_not_repay() {
+    assert_eq!(credits_mb(&[1000, 1000], &[490, 10], 0), [0, 0], "it is within its share");
+    assert_eq!(credits_mb(&[1000, 1000], &[800, 10], 795), [0, 0], "its files would stay");
+    assert_eq!(credits_mb(&[1, 1000, 1000], &[300, 550, 10], 0), [0; 3], "the kernel might kill the second");
+}

@@ -1,7 +1,15 @@
 //! Self-clocked fair queueing (Golestani, 1994). With equal costs it is round robin.
+//!
+//! An owner at its peak queues every acquire, and most keys then have one item for a moment. So items lie in one slab,
+//! linked by key, where they cost no allocation and are never moved.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap, hash_map};
 use std::hash::{Hash, Hasher};
+
+use slab::Slab;
+
+/// A queue that has emptied keeps room for no more items than this.
+const MAX_IDLE_CAPACITY: usize = 8192;
 
 /// A queue that serves an equal cost for every key that has items waiting, and each key's items in order.
 /// A cheap item of a key that has nothing else waiting is served next, or nearly.
@@ -10,23 +18,40 @@ use std::hash::{Hash, Hasher};
 /// however long it is. It is its user's task to bound the queue.
 #[derive(Clone, Debug)]
 pub struct FairQueue<K, T> {
-    flows: BTreeMap<K, Flow<T>>,
-    turns: BTreeMap<Turn, K>,
+    items: Slab<Entry<K, T>>,
+    /// A key may be an address that a client chose, so the hash is seeded. Nothing may depend on its order.
+    flows: HashMap<K, Flow>,
+    /// The place of each flow's first item.
+    turns: BTreeMap<Turn, usize>,
     /// The virtual finish time of the item that was served last.
     virtual_now: u64,
     /// Numbers items and turns in the order in which they come.
     sequence: u64,
-    len: usize,
 }
 
 /// Names an item for [`FairQueue::remove`]. It is never used again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct ItemId(u64);
+pub struct ItemId {
+    sequence: u64,
+    place: usize,
+}
 
-/// One key's items, each with its cost. There is at least one.
 #[derive(Clone, Debug)]
-struct Flow<T> {
-    items: BTreeMap<ItemId, (u64, T)>,
+struct Entry<K, T> {
+    key: K,
+    cost: u64,
+    sequence: u64,
+    /// The places of its neighbours in its flow.
+    earlier: Option<usize>,
+    later: Option<usize>,
+    item: T,
+}
+
+/// One key's items. There is at least one.
+#[derive(Clone, Debug)]
+struct Flow {
+    len: usize,
+    last: usize,
     /// The virtual time at which the first item would start, if all keys were served at once.
     start: u64,
     turn: Turn,
@@ -35,23 +60,29 @@ struct Flow<T> {
 /// The virtual time at which a flow's first item would finish, and a sequence number for ties.
 type Turn = (u64, u64);
 
-impl<K: Copy + Ord, T> FairQueue<K, T> {
+impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
     pub fn push(&mut self, key: K, cost: u64, item: T) -> ItemId {
         self.sequence += 1;
-        self.len += 1;
-        let (cost, start) = (cost.max(1), self.virtual_now);
-        let flow = self.flows.entry(key).or_insert_with(|| {
-            let turn = (start + cost, self.sequence);
-            self.turns.insert(turn, key);
-            Flow { items: BTreeMap::new(), start, turn }
+        let (cost, start, sequence) = (cost.max(1), self.virtual_now, self.sequence);
+        let place = self.items.insert(Entry { key, cost, sequence, earlier: None, later: None, item });
+        let flow = self.flows.entry(key).or_insert(Flow {
+            len: 0,
+            last: place,
+            start,
+            turn: (start + cost, sequence),
         });
-        flow.items.insert(ItemId(self.sequence), (cost, item));
-        ItemId(self.sequence)
+        if flow.len == 0 {
+            self.turns.insert(flow.turn, place);
+        } else {
+            self.items[flow.last].later = Some(place);
+            self.items[place].earlier = Some(flow.last);
+        }
+        (flow.len, flow.last) = (flow.len + 1, place);
+        ItemId { sequence, place }
     }
 
     pub fn peek(&self) -> Option<&T> {
-        let (_, key) = self.turns.first_key_value()?;
-        self.flows[key].items.values().next().map(|(_, item)| item)
+        self.turns.first_key_value().map(|(_, &place)| &self.items[place].item)
     }
 
     pub fn pop(&mut self) -> Option<T> {
@@ -60,44 +91,59 @@ impl<K: Copy + Ord, T> FairQueue<K, T> {
 
     /// Takes the next item. Its key pays for it only if it `is_served`.
     pub fn pop_or_drop(&mut self, is_served: impl FnOnce(&T) -> bool) -> Option<T> {
-        let ((finish, _), key) = self.turns.pop_first()?;
-        let flow = self.flows.get_mut(&key).expect("a key that has a turn has a flow");
-        let (_, (_, item)) = flow.items.pop_first().expect("an empty flow is removed");
-        self.len -= 1;
-        if is_served(&item) {
-            self.sequence += 1;
-            self.virtual_now = self.virtual_now.max(finish);
-            (flow.start, flow.turn.1) = (self.virtual_now, self.sequence);
-        }
-        if !flow.line_up(key, &mut self.turns) {
-            self.flows.remove(&key);
-        }
-        Some(item)
+        let (_, &place) = self.turns.first_key_value()?;
+        Some(self.take(place, is_served(&self.items[place].item)))
     }
 
     /// Takes an item out, if it is still there.
-    pub fn remove(&mut self, key: K, id: ItemId) -> Option<T> {
-        let flow = self.flows.get_mut(&key)?;
-        let (_, item) = flow.items.remove(&id)?;
-        self.len -= 1;
-        self.turns.remove(&flow.turn);
-        if !flow.line_up(key, &mut self.turns) {
-            self.flows.remove(&key);
-        }
-        Some(item)
+    pub fn remove(&mut self, key: K, ItemId { sequence, place }: ItemId) -> Option<T> {
+        self.items.get(place).filter(|entry| (entry.key, entry.sequence) == (key, sequence))?;
+        Some(self.take(place, false))
     }
 
     pub fn retain(&mut self, keep: impl Fn(&T) -> bool) {
-        self.turns.clear();
-        self.flows.retain(|&key, flow| {
-            flow.items.retain(|_, (_, item)| keep(item));
-            flow.line_up(key, &mut self.turns)
-        });
-        self.len = self.flows.values().map(|flow| flow.items.len()).sum();
+        let unwanted = self.items.iter().filter(|(_, entry)| !keep(&entry.item));
+        for place in unwanted.map(|(place, _)| place).collect::<Vec<_>>() {
+            self.take(place, false);
+        }
+    }
+
+    fn take(&mut self, place: usize, is_served: bool) -> T {
+        let Entry { key, earlier, later, item, .. } = self.items.remove(place);
+        let hash_map::Entry::Occupied(mut of_key) = self.flows.entry(key) else {
+            unreachable!("a key that has an item has a flow")
+        };
+        let flow = of_key.get_mut();
+        flow.len -= 1;
+        if let Some(later) = later {
+            self.items[later].earlier = earlier;
+        }
+        if let Some(earlier) = earlier {
+            self.items[earlier].later = later;
+            if later.is_none() {
+                flow.last = earlier;
+            }
+            return item;
+        }
+        self.turns.remove(&flow.turn);
+        if is_served {
+            self.sequence += 1;
+            self.virtual_now = self.virtual_now.max(flow.turn.0);
+            (flow.start, flow.turn.1) = (self.virtual_now, self.sequence);
+        }
+        if let Some(first) = later {
+            flow.turn.0 = flow.start + self.items[first].cost;
+            self.turns.insert(flow.turn, first);
+        } else if self.items.is_empty() && self.items.capacity() > MAX_IDLE_CAPACITY {
+            (self.items, self.flows) = Default::default();
+        } else {
+            of_key.remove();
+        }
+        item
     }
 
     pub fn len_of(&self, key: K) -> usize {
-        self.flows.get(&key).map_or(0, |flow| flow.items.len())
+        self.flows.get(&key).map_or(0, |flow| flow.len)
     }
 
     /// How many keys have items.
@@ -106,36 +152,28 @@ impl<K: Copy + Ord, T> FairQueue<K, T> {
     }
 
     pub fn len(&self) -> usize {
-        self.len
+        self.items.len()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.len == 0
-    }
-}
-
-impl<T> Flow<T> {
-    /// Gives the first item its turn, and returns whether there is one.
-    fn line_up<K>(&mut self, key: K, turns: &mut BTreeMap<Turn, K>) -> bool {
-        let Some((_, (cost, _))) = self.items.first_key_value() else { return false };
-        self.turn.0 = self.start + cost;
-        turns.insert(self.turn, key);
-        true
+        self.items.is_empty()
     }
 }
 
 impl<K, T> Default for FairQueue<K, T> {
     fn default() -> Self {
-        Self { flows: BTreeMap::new(), turns: BTreeMap::new(), virtual_now: 0, sequence: 0, len: 0 }
+        let (items, flows, turns) = Default::default();
+        Self { items, flows, turns, virtual_now: 0, sequence: 0 }
     }
 }
 
-/// The counters are left out, so that a model checker takes queues with the same items in the same order for one state.
-impl<K: Ord + Hash, T: Hash> Hash for FairQueue<K, T> {
+/// Counters and places are left out, so that a model checker takes queues with the same items in the same order for one state.
+impl<K: Hash, T: Hash> Hash for FairQueue<K, T> {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        self.len.hash(state);
-        for key in self.turns.values() {
-            self.flows[key].items.values().for_each(|item| (key, item).hash(state));
+        self.items.len().hash(state);
+        for &first in self.turns.values() {
+            let flow = std::iter::successors(Some(&self.items[first]), |it| Some(&self.items[it.later?]));
+            flow.for_each(|entry| (&entry.key, &entry.item).hash(state));
         }
     }
 }

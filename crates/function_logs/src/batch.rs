@@ -85,6 +85,11 @@ impl Source {
     pub fn worker(name: &str) -> Self {
         Self(crc32c::crc32c(name.as_bytes()).max(1))
     }
+
+    /// Of the notices about a worker. Their numbers are scattered, and must not crowd its own out of a ledger.
+    pub fn notices_of(worker: &str) -> Self {
+        Self::worker(&format!("{worker}/lost"))
+    }
 }
 
 /// The times of the earliest and the latest of some lines, by their workers' clocks.

@@ -26,7 +26,8 @@ use crate::router::Router;
 use crate::shard::{Position, Shard};
 use crate::storage::Storage;
 use crate::tuning::{
-    HEADS_EXCHANGE_INTERVAL, HEADS_SAVE_INTERVAL, LINK_SILENCE, REMEMBERED_TAKEOVERS, SHARDS,
+    FIRST_HEAD_TIMEOUT, HEADS_EXCHANGE_INTERVAL, HEADS_SAVE_INTERVAL, LINK_SILENCE, REMEMBERED_TAKEOVERS,
+    SHARDS,
 };
 
 /// The end of a committed segment. A later holder's is the greater.
@@ -180,6 +181,14 @@ impl Heads {
         }
         if let Some(peers) = self.peers.get() {
             peers.until_all_have_dialled().await;
+        }
+    }
+
+    /// For a shard that has had a holder. A node that knows nothing of it has lost its disk, and those who do know may be slow.
+    pub async fn until_known(&self, shard: Shard) {
+        if self.peers.get().is_some() {
+            let mut known = self.known.subscribe();
+            _ = timeout(FIRST_HEAD_TIMEOUT, known.wait_for(|it| it[shard.index()] != Head::default())).await;
         }
     }
 

@@ -55,6 +55,9 @@ impl Holder {
     pub async fn take_over(storage: Arc<Storage>, shard: Shard) -> Result<Arc<Self>> {
         storage.heads.recall().await;
         let newest = storage.newest_epoch(shard).await?;
+        if newest > Position::default() {
+            storage.heads.until_known(shard).await;
+        }
         sleep(MIN_TERM.saturating_sub(Duration::from_millis((storage.clock)().abs_diff(newest.unix_ms()))))
             .await;
         let epoch = newest.next((storage.clock)());

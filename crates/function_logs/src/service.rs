@@ -25,7 +25,7 @@ use crate::router::Router;
 use crate::storage::{IsTenants, Storage};
 use crate::store::Store;
 use crate::tuning::{LINK_BYTES, NODE_BYTES, RETRY_INTERVAL, SHARDS, SHIPMENT_BYTES};
-use crate::witness::{Witness, keep_announcing};
+use crate::witness::{AskOwners, LastLeases, Witness, keep_announcing};
 use crate::{LogPage, LogQuery, LogStreamSpan, migration, retention};
 
 const LIMITS: Limits = Limits { max_buffered_bytes: NODE_BYTES, silence: Duration::from_secs(10) };
@@ -52,6 +52,7 @@ impl LogService {
         bucket: Bucket,
         clock: StoreClock,
         mirror: Mirror,
+        ask_owners: AskOwners,
     ) -> Result<Self> {
         let clock = Box::new(move || clock.now_at_least());
         let storage = Storage::new(
@@ -76,7 +77,7 @@ impl LogService {
             Router::start(config, Arc::default(), move |router| links_node(router).accept(accepted))?;
         _ = storage.heads.peers.set(router.clone());
         let node = node_with(router);
-        runtime.spawn(keep_announcing(node.clone(), mirror));
+        runtime.spawn(keep_announcing(node.clone(), mirror, LastLeases::new(&config.topology, ask_owners)));
         let (migrated, is_migrated) = watch::channel(false);
         runtime.spawn(migration::run(Servers::connect(config)?, node.clone(), migrated));
         runtime.spawn(retention::expire_forever(storage.clone()));
@@ -174,8 +175,8 @@ impl Node {
     /// workers' here, or two full nodes would wait for each other.
     async fn serve_link(self, stream: wire::Stream, workers_room: Arc<Semaphore>) {
         let worker = (stream.peer().role != Role::Control).then(|| Source::worker(&stream.peer().name));
-        // Their numbers are scattered, and must not crowd the worker's own out of a ledger.
-        let notices = Source::worker(&format!("{}/lost", stream.peer().name));
+        let notices = Source::notices_of(&stream.peer().name);
+        let address = stream.socket().peer_addr().ok().map(|it| it.ip().to_canonical());
         let (sender, mut receiver) = wire::link(stream, LIMITS);
         let (links_room, mut calls) = (Arc::new(Semaphore::new(LINK_BYTES)), JoinSet::new());
         while let Ok((ToHolder(number, mut request), payload)) = receiver.recv_with_payload().await {
@@ -188,7 +189,7 @@ impl Node {
                 }
                 (Request::Printing(printing), Some(_)) => {
                     let has_heartbeat = sender.version() > ProtocolVersion::FIRST;
-                    if self.witness.hear(notices, std::mem::take(printing), has_heartbeat) {
+                    if self.witness.hear(notices, address, std::mem::take(printing), has_heartbeat) {
                         self.witness.save().await;
                     }
                     sender.send(&FromHolder(number, Reply::Noted));

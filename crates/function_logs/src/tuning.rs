@@ -45,6 +45,8 @@ pub const SWEEP_INTERVAL: Duration = Duration::from_secs(30);
 pub const GAP_SWEEP_INTERVAL: Duration = Duration::from_secs(3);
 pub const EXPIRY_INTERVAL: Duration = Duration::from_secs(600);
 pub const REMEMBERED_TAKEOVERS: usize = 16;
+/// A node with an empty disk waits so long for anyone who knows where a used shard ends. Perhaps nobody does.
+pub const FIRST_HEAD_TIMEOUT: Duration = Duration::from_secs(10);
 pub const HEADS_EXCHANGE_INTERVAL: Duration = Duration::from_secs(1);
 pub const HEADS_SAVE_INTERVAL: Duration = Duration::from_millis(100);
 /// A holder is behind while an append has waited this long. Two in a row, and a worker's flush, take under the 2 s that are promised.
@@ -71,6 +73,8 @@ pub const WAL_COMPACTION_BYTES: u64 = 64 << 20;
 /// A function's first sandbox on a worker waits no longer, from the beginning of its start, for a control node to hear of it.
 pub const REGISTRATION_TIMEOUT: Duration = Duration::from_millis(100);
 pub const WITNESS_TICK: Duration = Duration::from_secs(1);
+/// A worker that is silent for so many has missed a heartbeat. Owners stop granting to a dead one sooner.
+pub const OVERDUE_AFTER_TICKS: u32 = 6;
 /// A worker that is silent for so many is taken for lost.
 pub const LOST_AFTER_TICKS: u32 = 60;
 

@@ -30,8 +30,8 @@ const REQUESTS_FD: RawFd = 4;
 /// What `setns` needs. They apply only to the namespaces of the template's clones.
 const TEMPLATE_CAPABILITIES: CapabilitySet = CapabilitySet::SYS_ADMIN.union(CapabilitySet::SYS_CHROOT);
 
-const LIMITS: [(Resource, u64); 6] = [
-    (Resource::Nofile, 1024),
+const MAX_OPEN_FILES: u64 = 1024;
+const LIMITS: [(Resource, u64); 5] = [
     // Unlike zero, one also stops the kernel from piping a core dump to a program on the machine.
     (Resource::Core, 1),
     (Resource::Memlock, 64 << 10),
@@ -55,6 +55,10 @@ pub(super) fn run(
         return;
     }
     drop(fds);
+    // No sooner, because it also limits how many descriptors a sender's user has in transit. Without root that is every tenant's.
+    if set_limit(Resource::Nofile, MAX_OPEN_FILES).is_err() {
+        return;
+    }
     let Ok(requests) = template.map(|_| message::receive::<(), 1>(init)).transpose() else { return };
     let Ok((launch, [])) = message::receive::<Launch, 0>(init) else { return };
 
@@ -113,8 +117,7 @@ fn enter_jail(jail_config: &JailConfig, template: Option<&Cgroup>) -> anyhow::Re
 
     enter_user_namespace(&proc, UnshareFlags::empty(), USER, USER).context("making a user namespace")?;
     for (resource, limit) in LIMITS {
-        let limit = Some(process::getrlimit(resource).maximum.map_or(limit, |most| most.min(limit)));
-        process::setrlimit(resource, Rlimit { current: limit, maximum: limit })?;
+        set_limit(resource, limit)?;
     }
     sys::reset_signals();
     let kept = template.map_or(CapabilitySet::empty(), |_| TEMPLATE_CAPABILITIES);
@@ -122,6 +125,11 @@ fn enter_jail(jail_config: &JailConfig, template: Option<&Cgroup>) -> anyhow::Re
     let calls =
         jail_config.filters.install_for_tenant(template.is_some()).context("filtering system calls")?;
     Ok([calls, name_server.into(), api.into(), platform.into(), sockstat, sock_diag, tmp])
+}
+
+fn set_limit(resource: Resource, limit: u64) -> rustix::io::Result<()> {
+    let limit = Some(process::getrlimit(resource).maximum.map_or(limit, |most| most.min(limit)));
+    process::setrlimit(resource, Rlimit { current: limit, maximum: limit })
 }
 
 pub fn mount_proc() -> anyhow::Result<()> {

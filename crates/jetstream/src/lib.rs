@@ -5,6 +5,7 @@
 //! when it says that something does not exist. That leaves no election to wait for, and no vote that
 //! an old or empty disk could cast. `journal/replication.md` has the measurements behind this.
 
+mod accounts;
 pub mod clock;
 pub mod config;
 pub mod servers;

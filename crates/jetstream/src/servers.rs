@@ -19,12 +19,14 @@ use tokio::time::{sleep, timeout};
 
 use crate::config;
 use crate::session::Session;
+use crate::shard::Shard;
 
 const REDIAL: Duration = Duration::from_millis(100);
 const KNOCKS_AT_ONCE: u32 = 10;
 /// Short, because a cut may have swallowed it. It doubles with each failure: hanging up on a server that is only
 /// slow wastes its work, and when every node does so it never gets any faster.
 const FIRST_HANDSHAKE: Duration = Duration::from_secs(1);
+const STREAM_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// One connection to each server, in the topology's order.
 #[derive(Clone)]
@@ -36,7 +38,7 @@ impl Servers {
         let login = Arc::new(Login {
             inbox_prefix: config::inbox_prefix(&config.node),
             credentials_dir: config.credentials_dir.clone(),
-            streams: config::streams(config),
+            needs_streams: matches!(config.node.role, Role::Frontend | Role::Dispatcher),
         });
         let servers = config.topology.with_role(Role::Nats).map(|node| {
             let (publish, session) = watch::channel(None);
@@ -114,6 +116,18 @@ impl Server {
         }
     }
 
+    /// Returns once the server has every event stream, which is how an empty disk gets them. It is the supervisor's to call.
+    pub async fn make_streams(self) {
+        for shard in Shard::all() {
+            let make =
+                |session: Session| async move { within(STREAM_TIMEOUT, session.make_stream(shard)).await };
+            while let Err(error) = self.insist(make).await {
+                wire::report_failure("watch_disk", &self.name, &error);
+                sleep(REDIAL).await;
+            }
+        }
+    }
+
     /// Tries in one session after another until the server itself answers. A short cut ends a session only after
     /// it has healed, and a server that has just come back may be needed, if another is going down.
     async fn insist<F: Future<Output = Result<()>>>(&self, write: impl Fn(Session) -> F) -> Result<()> {
@@ -132,7 +146,7 @@ impl Server {
 pub struct Login {
     pub inbox_prefix: String,
     pub credentials_dir: PathBuf,
-    streams: Vec<serde_json::Value>,
+    needs_streams: bool,
 }
 
 async fn keep_connected(address: SocketAddr, login: Arc<Login>, publish: watch::Sender<Option<Session>>) {
@@ -173,8 +187,8 @@ async fn until_listening(address: SocketAddr) {
 
 async fn prepare(address: SocketAddr, login: &Login, patience: Duration) -> Result<Session> {
     let session = Session::open(address, login, patience).await?;
-    for stream in &login.streams {
-        within(Duration::from_secs(5), session.ensure_stream(stream)).await?;
+    for shard in Shard::all().filter(|_| login.needs_streams) {
+        within(STREAM_TIMEOUT, session.await_stream(shard)).await?;
     }
     Ok(session)
 }

@@ -18,6 +18,7 @@ use serde_json::{Value, json};
 use tokio::sync::watch;
 
 use crate::servers::{Login, within};
+use crate::shard::Shard;
 
 /// A connection that is never made again behind our back. A server may come back with another disk,
 /// on which sequence numbers mean other messages, so what one session learned is void in the next.
@@ -85,6 +86,7 @@ pub const CLOCK_SUBJECT: &str = "$SYS.REQ.USER.INFO";
 const ORIGIN: &str = "Origin";
 /// For each megabyte of a scan.
 const SCAN_STEP_TIMEOUT: Duration = Duration::from_secs(20);
+const STREAM_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// JetStream's code for a stream that exists with another configuration.
 const STREAM_DIFFERS: u32 = 10058;
 const STREAM_NOT_FOUND: u32 = 10059;
@@ -179,25 +181,26 @@ impl Session {
         reply.map_err(Into::into).and_then(|reply| parse(&reply.payload)).with_context(|| call.to_owned())
     }
 
-    pub async fn ensure_stream(&self, stream: &Value) -> Result<()> {
-        let name = stream["name"].as_str().context("a stream needs a name")?;
-        match self.api::<Value>(&format!("STREAM.CREATE.{name}"), stream).await {
+    pub(crate) async fn make_stream(&self, shard: Shard) -> Result<()> {
+        match self.configure_stream("CREATE", shard).await {
             Err(error) if error.downcast_ref().is_some_and(|r: &Refusal| r.err_code == STREAM_DIFFERS) => {
-                self.update_stream(name, stream.clone()).await
+                self.configure_stream("UPDATE", shard).await.map(drop)
             }
             result => result.map(drop),
         }
     }
 
-    /// A server deletes the oldest messages to meet a lower limit on size, so that waits until the stream is well within it.
-    async fn update_stream(&self, name: &str, mut stream: Value) -> Result<()> {
-        if let Some(limit) = stream["max_bytes"].as_u64() {
-            let info = self.api::<Value>(&format!("STREAM.INFO.{name}"), &json!({})).await?;
-            if info["state"]["bytes"].as_u64() > Some(limit / 8 * 7) {
-                stream["max_bytes"] = info["config"]["max_bytes"].as_u64().max(Some(limit)).into();
-            }
+    /// A server of 0.3.0 has it only if a client creates it. A later one ignores that, and its supervisor does it.
+    pub(crate) async fn await_stream(&self, shard: Shard) -> Result<()> {
+        let was_ignored = self.configure_stream("CREATE", shard).await?["state"].is_null();
+        while was_ignored && self.extent_if_exists(&shard.stream()).await?.is_none() {
+            tokio::time::sleep(STREAM_POLL_INTERVAL).await;
         }
-        self.api::<Value>(&format!("STREAM.UPDATE.{name}"), &stream).await.map(drop)
+        Ok(())
+    }
+
+    async fn configure_stream(&self, verb: &str, shard: Shard) -> Result<Value> {
+        self.api(&format!("STREAM.{verb}.{}", shard.stream()), &shard.stream_config()).await
     }
 
     pub async fn extent(&self, stream: &str) -> Result<Extent> {
@@ -257,8 +260,11 @@ impl Session {
     }
 
     pub async fn at(&self, stream: &str, sequence: u64) -> Result<Option<Bytes>> {
-        let request = json!({ "seq": sequence }).to_string();
-        let reply = self.client.request(format!("$JS.API.DIRECT.GET.{stream}"), request.into());
+        // This call may have many answers, so the server remembers it until its inbox is closed.
+        let request = Request::new()
+            .inbox(self.client.new_inbox())
+            .payload(json!({ "seq": sequence }).to_string().into());
+        let reply = self.client.send_request(format!("$JS.API.DIRECT.GET.{stream}"), request);
         Ok(stored(reply.await?)?.map(|stored| stored.payload))
     }
 

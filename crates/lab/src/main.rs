@@ -1,4 +1,4 @@
-//! The `lanternfish-lab` program. `docs/lab.md` says how to use it.
+//! The `lanternfish-lab` program. `crates/lab/README.md` says how to use it.
 
 use std::process::ExitCode;
 

@@ -190,6 +190,21 @@ impl Placement {
         }
     }
 
+    /// Changes nothing. It reads what [`hear`](Self::hear) will need for these messages, so that their cache misses overlap.
+    pub fn read_ahead<'a>(&self, messages: impl Iterator<Item = &'a FromHost> + Clone) {
+        let with_owners =
+            messages.filter_map(|message| match self.partitions.get(usize::from(message.partition?.0))? {
+                Standing::Owner(owner) => Some((owner, message)),
+                Standing::Candidate(_) => None,
+            });
+        // Only a seat says where its run's counts are, so all the seats come first.
+        for with_counts in [false, true] {
+            let read =
+                with_owners.clone().filter_map(|(owner, message)| owner.read_ahead(message, with_counts));
+            std::hint::black_box(read.fold(0, u64::wrapping_add));
+        }
+    }
+
     /// `first_partition` is the one that the host's worker named in its hello.
     pub fn hear(
         &mut self,

@@ -93,11 +93,20 @@ impl Node {
                 let is_request = |input: &&Input| matches!(input, Input::Request(..));
                 let is_behind = inputs.iter().filter(is_request).nth(MAX_UNQUEUED_ACQUIRES).is_some();
                 let mut lost = Vec::new();
-                for input in inputs.drain(..) {
-                    if let Input::CallerLost(caller) = input {
-                        lost.push(caller);
+                let mut rest = inputs.drain(..);
+                while !rest.as_slice().is_empty() {
+                    placement.read_ahead(rest.as_slice().iter().take(INPUTS_READ_AHEAD).filter_map(
+                        |input| match input {
+                            Input::News(_, _, message) => Some(message),
+                            _ => None,
+                        },
+                    ));
+                    for input in rest.by_ref().take(INPUTS_READ_AHEAD) {
+                        if let Input::CallerLost(caller) = input {
+                            lost.push(caller);
+                        }
+                        self.take_in(input, is_behind, placement, at, out);
                     }
-                    self.take_in(input, is_behind, placement, at, out);
                 }
                 if !lost.is_empty() {
                     placement.callers_lost(&lost, at, out);

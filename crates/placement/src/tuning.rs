@@ -22,6 +22,8 @@ pub const MAX_READ_IN_A_ROW: usize = 1024;
 /// When more requests arrive in one batch, the node is behind, and the acquires go to its fair queue. A slice of that queue
 /// has at least as many.
 pub const MAX_UNQUEUED_ACQUIRES: usize = 128;
+/// What so many inputs need fits a core's first cache.
+pub const INPUTS_READ_AHEAD: usize = 64;
 /// How many queued acquires are served between two looks at the clock.
 pub const ACQUIRES_PER_STEP: usize = 32;
 /// A slice lasts this long for each caller whose link the main thread has, which is several times what it takes to read and write a link.

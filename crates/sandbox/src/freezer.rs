@@ -5,6 +5,8 @@
 //!
 //! A thaw waits for the kernel's cgroup lock, which a burst of starts can hold for a long time. Most idle sandboxes are
 //! blocked on their channel anyway, so one is frozen only when it is seen to use CPU, or has been idle for a minute.
+//!
+//! A thread freezes only once its system call has returned. A sandbox whose calls go on for long is killed instead.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU8, AtomicU64};
@@ -13,6 +15,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use linux::cgroup::{OpenFiles, OwnedCgroup};
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
@@ -36,6 +39,11 @@ const IDLE: u8 = 1;
 const QUIET: u8 = IDLE + 2;
 /// After this many rounds it is frozen anyway, and never measured again.
 const FROZEN: u8 = 150;
+const KILLED: u8 = FROZEN + 1;
+
+/// Enough to read or write all of a usual `/tmp`.
+const MAX_CPU_WHILE_FREEZING: Duration = Duration::from_millis(500);
+const KILL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Measuring a sandbox costs 15 µs, so quiet ones take turns. Each is measured in every round while there are no more than this.
 const QUIET_MEASURED_PER_ROUND: usize = 100;
@@ -67,6 +75,9 @@ struct Record {
     shared: Weak<Shared>,
     /// Its CPU time in the first round that found it idle.
     used_when_idle: Duration,
+    /// Its CPU time when it was told to freeze, until all of its threads have.
+    used_before_freezing: Option<Duration>,
+    workers_loop: Handle,
     /// A template is frozen whenever it is idle, because making a clone needs the cgroup lock anyway.
     is_template: bool,
     cores: f64,
@@ -96,6 +107,8 @@ impl Freezer {
         freezer_handle.ask(Request::Admit(Record {
             shared: Arc::downgrade(&freezer_handle.shared),
             used_when_idle: Duration::ZERO,
+            used_before_freezing: None,
+            workers_loop: Handle::current(),
             is_template,
             cores,
             measured: None,
@@ -115,6 +128,10 @@ impl FreezerHandle {
 
     pub fn is_thawing(&self) -> bool {
         self.shared.thawed_at_us.load(Relaxed) == THAW_PENDING
+    }
+
+    pub fn was_killed(&self) -> bool {
+        self.shared.state.load(Relaxed) == KILLED
     }
 
     pub fn rest(&self) {
@@ -137,20 +154,7 @@ impl FreezerHandle {
     /// Returns when every process has been sent `SIGKILL`, which may be never. The kernel's own way is quicker, but waits
     /// for its cgroup lock.
     pub async fn kill_all(&self) {
-        /// Threads that wait for that lock must not fill the pool.
-        static LOCK_WAITERS: Semaphore = Semaphore::const_new(8);
-        let (cgroup, same) = (self.shared.cgroup.clone(), self.shared.cgroup.clone());
-        // What is this slow to die may leave more behind than we can see.
-        cgroup.set_reusable(false);
-        let at_once = async {
-            let permit = LOCK_WAITERS.acquire().await;
-            spawn_blocking(move || (cgroup.kill(), permit).0).await
-        };
-        tokio::select! {
-            Ok(Ok(())) = at_once => {}
-            Ok(Ok(())) = spawn_blocking(move || same.kill_each()) => {}
-            else => std::future::pending().await,
-        }
+        self.shared.kill_all().await;
     }
 
     fn ask(&self, request: Request) {
@@ -168,6 +172,7 @@ fn make_rounds(requests: &Receiver<Request>) {
             Err(RecvTimeoutError::Timeout) => {}
             Err(RecvTimeoutError::Disconnected) => return,
         }
+        open_files.set_enabled(crate::optional_files::cache_fits_beside(records.len()));
         let now = Instant::now();
         if now >= next_round {
             next_round = now + ROUND;
@@ -198,6 +203,23 @@ fn complain(result: anyhow::Result<()>) {
 }
 
 impl Shared {
+    async fn kill_all(&self) {
+        /// Threads that wait for that lock must not fill the pool.
+        static LOCK_WAITERS: Semaphore = Semaphore::const_new(8);
+        let (cgroup, same) = (self.cgroup.clone(), self.cgroup.clone());
+        // What is this slow to die may leave more behind than we can see.
+        cgroup.set_reusable(false);
+        let at_once = async {
+            let permit = LOCK_WAITERS.acquire().await;
+            spawn_blocking(move || (cgroup.kill(), permit).0).await
+        };
+        tokio::select! {
+            Ok(Ok(())) = at_once => {}
+            Ok(Ok(())) = spawn_blocking(move || same.kill_each()) => {}
+            else => std::future::pending().await,
+        }
+    }
+
     fn thaw(&self) -> anyhow::Result<()> {
         self.cgroup.set_frozen(false)?;
         self.thawed_at_us.store(linux::now().as_micros() as u64, Relaxed);
@@ -210,6 +232,21 @@ impl Record {
         self.shared.upgrade().is_some_and(|shared| (QUIET..FROZEN).contains(&shared.state.load(Relaxed)))
     }
 
+    fn watch_freezing(&mut self, shared: Arc<Shared>) -> anyhow::Result<()> {
+        let Some(before) = self.used_before_freezing else { return Ok(()) };
+        if shared.cgroup.has_frozen()? {
+            self.used_before_freezing = None;
+        } else if shared.cgroup.cpu_time()? > before + MAX_CPU_WHILE_FREEZING {
+            // There it can't come between an invoke's finding the sandbox usable and waking it.
+            self.workers_loop.spawn(async move {
+                if shared.state.compare_exchange(FROZEN, KILLED, Relaxed, Relaxed).is_ok() {
+                    let _ = tokio::time::timeout(KILL_TIMEOUT, shared.kill_all()).await;
+                }
+            });
+        }
+        Ok(())
+    }
+
     fn visit(&mut self, round: Instant, is_its_turn: bool) -> anyhow::Result<()> {
         let Some(shared) = self.shared.upgrade() else { return Ok(()) };
         let state = shared.state.load(Relaxed);
@@ -218,7 +255,10 @@ impl Record {
             shared.thaw()?;
         }
         let is_due = self.measured.is_none_or(|(then, _)| round >= then + MEASURE_EVERY);
-        if state == FROZEN || (state == BUSY && !is_due) {
+        if state == FROZEN {
+            return self.watch_freezing(shared);
+        }
+        if state == KILLED || (state == BUSY && !is_due) {
             return Ok(());
         }
         if !is_its_turn && (QUIET..FROZEN - 1).contains(&state) {
@@ -238,6 +278,8 @@ impl Record {
             && next == FROZEN
         {
             shared.cgroup.set_frozen(true)?;
+            // That may have waited for the kernel's lock, while the sandbox ran on.
+            self.used_before_freezing = Some(shared.cgroup.cpu_time()?);
         } else if !is_due {
             return Ok(());
         }

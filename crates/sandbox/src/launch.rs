@@ -203,16 +203,23 @@ fn node_arguments(version: &Version) -> Vec<String> {
     let options = version.environment.get("NODE_OPTIONS").map(|value| value.0.replace('_', "-"));
     let is_default = |flag| !options.as_ref().is_some_and(|options| options.contains(flag));
     let mut arguments = vec![];
-    if is_default("--max-semi-space-size") {
+    // V8 aborts if it is given both the whole and its parts.
+    if is_default("--max-semi-space-size") && is_default("--max-heap-size") {
         arguments.push(format!("--max-semi-space-size={semi_space_mb}"));
     }
-    if is_default("--max-old-space-size") {
+    if is_default("--max-old-space-size") && is_default("--max-heap-size") {
         arguments.push(format!("--max-old-space-size={old_space_mb}"));
         arguments.push(format!("--initial-old-space-size={FIRST_COLLECTION_MB}"));
     }
     arguments.extend(is_default("--max-http-header-size").then(|| "--max-http-header-size=81920".into()));
-    // Node would otherwise trust only the authorities that were compiled into it.
-    arguments.push("--use-openssl-ca".into());
+    // Node would otherwise trust only the authorities that were compiled into it. It refuses to start with two choices.
+    let chooses_by_variable = version.runtime.version() != "20"
+        && version.environment.get("NODE_USE_SYSTEM_CA").is_some_and(|value| value.0 == "1");
+    if ["--use-bundled-ca", "--use-system-ca", "--no-use-openssl-ca"].into_iter().all(is_default)
+        && !chooses_by_variable
+    {
+        arguments.push("--use-openssl-ca".into());
+    }
     // V8's four helper threads would share one core, and each takes one of the machine's pids.
     arguments.extend(["--v8-pool-size=1".into(), format!("{RUNTIME_DIR}/bootstrap.cjs")]);
     arguments

@@ -407,10 +407,10 @@ pub fn clean_up(data_dir: &Path) -> anyhow::Result<()> {
     state_dir(data_dir).canonicalize().map_or(Ok(()), |dir| cgroup::remove_recorded(&dir))
 }
 
-/// How many of the worker's open files a sandbox takes at most, which is while it is offered a mailbox.
-/// Without root, those include its network's figures.
+/// How many of the worker's open files a sandbox needs: its channel, its output and its init's pidfd.
+/// Without root, it also needs its network's figures.
 pub fn descriptors_per_sandbox() -> u64 {
-    if init::can_give_out_user_ids() { 5 } else { 7 }
+    if init::can_give_out_user_ids() { 3 } else { 5 }
 }
 
 fn listen_on_loopback() -> io::Result<TcpListener> {

@@ -22,7 +22,10 @@ use tokio::io::unix::AsyncFd;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
 use crate::machine::Init;
+use crate::optional_files;
 
+/// Its doorbell, and its file until the offer has ended.
+pub const DESCRIPTORS_PER_MAILBOX: u32 = 2;
 /// Of one [`Mailboxes`]. Past this, its sandboxes go on using their channels.
 const MAX_UNSEALED: usize = 32;
 /// Half of the mappings that the kernel allows a process by default. The worker needs the rest to allocate memory.
@@ -32,11 +35,12 @@ pub(crate) struct Mailbox {
     state: State,
     init: Arc<Init>,
     group: Arc<Mailboxes>,
+    files: Option<SemaphorePermit<'static>>,
 }
 
 enum State {
-    /// A sandbox that is invoked only once pays for none.
-    BeforeFirstRun,
+    /// A sandbox that is invoked only once pays for none. It also stays so while the worker has no files for one.
+    NotBegun,
     /// Init gets the file with the next event. It allocates the pages, so they are the tenant's.
     Allocating(OwnedFd),
     Allocated(OwnedFd),
@@ -83,7 +87,7 @@ pub(crate) struct Mailboxes {
 
 impl Mailbox {
     pub fn new(init: Arc<Init>, group: Arc<Mailboxes>) -> Self {
-        Self { state: State::BeforeFirstRun, init, group }
+        Self { state: State::NotBegun, init, group, files: None }
     }
 
     /// Returns false if the event must go by the channel.
@@ -112,7 +116,7 @@ impl Mailbox {
                 return vec![OwnedFd::as_fd(file), ends.doorbell.as_fd()];
             }
             State::Open(open) => open.wake(&[], Duration::ZERO, Turn::OnChannel),
-            State::BeforeFirstRun | State::Allocated(_) | State::Declined(_) | State::Unavailable => {}
+            State::NotBegun | State::Allocated(_) | State::Declined(_) | State::Unavailable => {}
         }
         Vec::new()
     }
@@ -124,13 +128,22 @@ impl Mailbox {
             return;
         }
         self.state = match mem::replace(&mut self.state, State::Unavailable) {
-            State::BeforeFirstRun => SharedMemory::create_file("mailbox", MAILBOX_BYTES)
-                .map_or(State::Unavailable, State::Allocating),
+            State::NotBegun => {
+                self.files = optional_files::take(DESCRIPTORS_PER_MAILBOX);
+                match self.files {
+                    Some(_) => SharedMemory::create_file("mailbox", MAILBOX_BYTES)
+                        .map_or(State::Unavailable, State::Allocating),
+                    None => State::NotBegun,
+                }
+            }
             State::Allocating(file) => State::Allocated(file),
-            State::Offering(file, ends, permit) => match self.group.end_offer(file, ends, permit) {
-                Ok(ends) => State::Open(Open { ends, sequence: 0, turn: Turn::OnChannel }),
-                Err(doorbell) => State::Declined(doorbell),
-            },
+            State::Offering(file, ends, permit) => {
+                let _closed = self.files.as_mut().and_then(|files| files.split(1));
+                match self.group.end_offer(file, ends, permit) {
+                    Ok(ends) => State::Open(Open { ends, sequence: 0, turn: Turn::OnChannel }),
+                    Err(doorbell) => State::Declined(doorbell),
+                }
+            }
             other => other,
         };
     }

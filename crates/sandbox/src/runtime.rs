@@ -45,6 +45,7 @@ const NODE_FILES: &[(&str, &[u8])] = &[
     source!("node/compile-cache.cjs"),
     source!("node/connections.cjs"),
     source!("node/exact.cjs"),
+    source!("node/heap.cjs"),
     source!("node/lookups.cjs"),
     source!("node/math-random.cjs"),
     source!("node/module-bodies.cjs"),

@@ -287,8 +287,10 @@ impl Sandbox {
 
     /// False once it has died, failed, or spoken out of turn. It costs no system call while all is well.
     pub fn is_usable(&mut self) -> bool {
-        self.in_step =
-            self.in_step && self.channel.is_silent() && self.mailbox.as_ref().is_none_or(Mailbox::is_silent);
+        self.in_step = self.in_step
+            && !self.freezer_handle.was_killed()
+            && self.channel.is_silent()
+            && self.mailbox.as_ref().is_none_or(Mailbox::is_silent);
         self.in_step
     }
 

@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind, IoSlice};
 use std::os::fd::{BorrowedFd, OwnedFd};
+use std::time::Duration;
 
 use bytes::Buf;
 use linux::{message, sys};
@@ -10,9 +11,13 @@ use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::UnixStream;
 use tokio::task::yield_now;
 
+use crate::optional_files;
+
 /// The most that one system call reads or writes. While the sandbox keeps up, the kernel would otherwise copy
 /// megabytes in one call, and stall the worker's loop.
 const MAX_TRANSFER_BYTES: usize = 128 << 10;
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(1);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Watched for reading alone. A `UnixStream` is also watched for room to write, so the kernel would wake
 /// the worker, for nothing, whenever a sandbox took an event.
@@ -40,10 +45,31 @@ impl Socket {
         if !rest.has_remaining() {
             return Ok(());
         }
+        let Some(_file) = optional_files::take(1) else { return Box::pin(self.write_by_polling(rest)).await };
         let mut watched = UnixStream::from_std(self.0.get_ref().try_clone()?.into())?;
         while rest.has_remaining() {
             yield_now().await;
             watched.write_all_buf(&mut (&mut rest).take(MAX_TRANSFER_BYTES)).await?;
+        }
+        Ok(())
+    }
+
+    /// For when there is no file with which to watch for room. It backs off exponentially, since a tenant may never read.
+    async fn write_by_polling(&self, mut bytes: impl Buf) -> io::Result<()> {
+        let mut pause = MIN_POLL_INTERVAL;
+        while bytes.has_remaining() {
+            yield_now().await;
+            let part = &bytes.chunk()[..bytes.chunk().len().min(MAX_TRANSFER_BYTES)];
+            match message::offer(&self.0, &[IoSlice::new(part)], &[]) {
+                Err(rustix::io::Errno::AGAIN) => {
+                    tokio::time::sleep(pause).await;
+                    pause = (pause * 2).min(MAX_POLL_INTERVAL);
+                }
+                written => {
+                    bytes.advance(written?);
+                    pause = MIN_POLL_INTERVAL;
+                }
+            }
         }
         Ok(())
     }
@@ -75,5 +101,25 @@ impl Socket {
     pub fn is_silent(&self) -> bool {
         let read = self.0.try_io(Interest::READABLE, |_| self.read_now(&mut [0]));
         read.is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncReadExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_event_that_is_larger_than_the_socket_arrives_whole_by_polling() {
+        let (ours, mut theirs) = UnixStream::pair().unwrap();
+        let (socket, sent) =
+            (Socket::new(ours).unwrap(), Vec::from_iter((0..1 << 18).flat_map(u32::to_le_bytes)));
+        let mut received = vec![0; sent.len()];
+
+        let write = socket.write_by_polling(Buf::chain(&sent[..7], &sent[7..]));
+        tokio::try_join!(write, theirs.read_exact(&mut received)).unwrap();
+
+        assert!(received == sent);
     }
 }

@@ -96,7 +96,6 @@ pub enum StopReason {
     Ordered(HostId),
     /// The owner gave its seat to another version.
     EvictedForSeat,
-    /// Or for open files.
     EvictedForMemory,
     /// It died, failed its start, or can't be trusted with another invoke.
     Broken,

@@ -170,7 +170,7 @@ impl Scheduler {
         let room = reading.max_start_room.min(self.ledger.start_count() as u64 * ROOM_PER_START);
         let lacking = room.saturating_sub(reading.free.saturating_add_unsigned(freed).max(0).unsigned_abs());
         if lacking > 0 {
-            freed += self.make_room_for_starts(lacking, self.eviction_candidates(), shares, now, out);
+            freed += self.make_room_for_starts(lacking, shares, now, out);
         }
         let free = reading.free.saturating_add_unsigned(freed);
 
@@ -196,22 +196,6 @@ impl Scheduler {
             self.memory.starts[1] = std::mem::take(&mut self.memory.starts[0]);
             self.begin_starts(now, out);
         }
-    }
-
-    /// For a worker that can hold fewer sandboxes than it has seats, so that its owners would evict too late.
-    pub fn evict_beyond(&mut self, most: u64, now: Time, out: &mut Vec<WorkerEffect>) {
-        let excess = (self.ledger.processes().len() as u64).saturating_sub(most);
-        if excess == 0 {
-            return;
-        }
-        let mut held = Table::<TenantId, u64>::default();
-        for process in self.ledger.processes().values() {
-            *held.entry(process.tenant).or_default() += 1;
-        }
-        let mut candidates = self.eviction_candidates();
-        candidates.iter_mut().for_each(|it| it.item.size = 1);
-        budget::line_up(&mut candidates, |tenant| held[&tenant]);
-        self.make_room_for_starts(excess, candidates, Shares::new(held.values().copied(), most), now, out);
     }
 
     /// Returns how many bytes were freed. Memory grows without anybody asking for it, so it is freed as if for a tenant
@@ -257,12 +241,11 @@ impl Scheduler {
     fn make_room_for_starts(
         &mut self,
         lacking: u64,
-        candidates: Vec<Candidate>,
         shares: Shares,
         now: Time,
         out: &mut Vec<WorkerEffect>,
     ) -> u64 {
-        let mut victims = Self::victims(candidates, shares, now);
+        let mut victims = Self::victims(self.eviction_candidates(), shares, now);
         victims.retain(|(rank, it)| {
             let pool = &self.pools[&self.ledger.processes()[&it.id].version];
             let is_at_work = pool.busy + pool.starts() > 0 || pool.template.building().is_some();

@@ -313,6 +313,10 @@ impl Scheduler {
     /// Paces spares, which are ordered in bursts: they get permits in proportion to how many of them are still missing.
     /// All at once, they would take every core from the invokes that are running.
     fn may_prewarm(&self, pool: &SandboxPool) -> bool {
+        // No ramp keeps so many. An alias is moving, and the owner has ordered only a few of those that are missing.
+        if pool.idle.len() > pool.busy {
+            return 2 * pool.starting.len() < self.ledger.permits();
+        }
         pool.starting.len() * (pool.starts() + pool.idle.len()) < self.ledger.permits() * pool.starts()
     }
 

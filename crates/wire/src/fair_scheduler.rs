@@ -5,6 +5,7 @@
 //! lasts, a turn costs a subtraction. After that, work waits for its turn in a fair queue.
 
 use std::cell::{Cell, RefCell};
+use std::hash::Hash;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
@@ -40,7 +41,7 @@ struct Waiter {
     turn: oneshot::Sender<()>,
 }
 
-impl<K: Copy + Ord + 'static> FairScheduler<K> {
+impl<K: Copy + Eq + Hash + 'static> FairScheduler<K> {
     /// Must be called where [`spawn_local`] works.
     pub fn start() -> Rc<Self> {
         Self::start_for_links(0)

@@ -1,19 +1,23 @@
 //! Divides the worker's limit on open files, so that nothing that tenants hold can leave a start without any.
+//!
+//! The parts add up to no more than the limit. The worker offers only the seats that it has files for, so owners share
+//! those files as they share seats.
 
 use std::rc::Rc;
 
 use fairness::{Charge, FairShare, Ledger};
+use linux::cgroup::OpenFiles;
 use model::{NodeConfig, TenantId};
 use rustix::process::{Resource, getrlimit};
+use sandbox::{DESCRIPTORS_PER_MAILBOX, OptionalFiles};
 
 /// For links, spares, and what starts and loads have open for a moment.
 const RESERVE: u64 = 500;
-/// Templates and connections may always have a quarter of the files, or half of those beyond this many.
-const SMALL_LIMIT: u64 = 2048;
+/// Seats take at most this many sixteenths of the other files.
+const MAX_SIXTEENTHS_FOR_SEATS: u64 = 13;
+const MIN_SIXTEENTHS_FOR_TEMPLATES: u64 = 2;
 /// A template and its spare clone take no more than this many sandboxes do without their mailboxes.
 const SANDBOXES_PER_TEMPLATE: u64 = 3;
-/// Its doorbell, and its file until that is sealed.
-const PER_MAILBOX: u64 = 2;
 const PER_API_CONNECTION: u64 = 2;
 /// Each also has buffers in the worker and in a front-end.
 const MAX_API_CONNECTIONS: u64 = 8192;
@@ -22,35 +26,57 @@ const MAX_API_CONNECTIONS: u64 = 8192;
 pub struct Budget {
     pub templates: FairShare,
     pub api_connections: FairShare,
-    /// `None` if there are enough files for every seat.
-    pub sandboxes: Option<u64>,
+    pub seats_per_host: u16,
+    pub optional: OptionalFiles,
 }
 
 impl Budget {
     pub fn of(config: &NodeConfig) -> Self {
-        let seats = config.node.hosts.len() as u64 * u64::from(config.settings.sandboxes_per_host);
-        Self::new(
-            getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX) - linux::cgroup::OpenFiles::capacity(),
-            seats,
-            sandbox::descriptors_per_sandbox(),
-        )
+        let limit = getrlimit(Resource::Nofile).maximum.unwrap_or(u32::MAX.into());
+        let (hosts, wanted) = (config.node.hosts.len().max(1) as u64, config.settings.sandboxes_per_host);
+        let budget = Self::new(limit, hosts, wanted, sandbox::descriptors_per_sandbox());
+        if budget.seats_per_host < wanted {
+            let seats = budget.seats_per_host;
+            tracing::warn!(
+                "with {limit} open files each host has {seats} of its {wanted} seats; raise `ulimit -Hn`"
+            );
+        }
+        budget
     }
 
-    fn new(limit: u64, seats: u64, per_sandbox: u64) -> Self {
-        // A worker that has more seats than it could fill must still have some. `lanternfish doctor` warns of it.
-        let least = (limit / 4).max(limit.saturating_sub(SMALL_LIMIT) / 2);
-        let left = limit.saturating_sub(per_sandbox * seats + RESERVE).max(least);
-        // Each has half, of which half is a `FairShare`'s reserve.
-        let capacity = |each| left / 4 / each;
+    fn new(limit: u64, hosts: u64, wanted_per_host: u16, per_sandbox: u64) -> Self {
+        let seats_in = |files: u64| {
+            let per_host = files * MAX_SIXTEENTHS_FOR_SEATS / 16 / per_sandbox / hosts;
+            per_host.max(1).min(wanted_per_host.into()) as u16
+        };
+        let (files, cache) = (limit.saturating_sub(RESERVE), OpenFiles::capacity_under(limit));
+        // The cache costs no seat. It borrows the files of those that are empty.
+        let borrowed = if seats_in(files.saturating_sub(cache)) < wanted_per_host { cache } else { 0 };
+        let files = files.saturating_sub(cache - borrowed);
+        let seats_per_host = seats_in(files);
+        let seats = hosts * u64::from(seats_per_host);
+
+        let (left, all_mailboxes) =
+            (files.saturating_sub(per_sandbox * seats), u64::from(DESCRIPTORS_PER_MAILBOX) * seats);
+        let templates =
+            (left.saturating_sub(all_mailboxes) / 2).max(files * MIN_SIXTEENTHS_FOR_TEMPLATES / 16).min(left);
+        let optional = all_mailboxes.min((left - templates) / 2);
+        let connections = left - templates - optional;
+        // Half of each is a `FairShare`'s reserve.
         Self {
-            sandboxes: Some(limit.saturating_sub(RESERVE) / per_sandbox).filter(|most| *most < seats),
             templates: FairShare {
-                capacity: capacity(SANDBOXES_PER_TEMPLATE * (per_sandbox - PER_MAILBOX)),
+                capacity: templates / 2 / (SANDBOXES_PER_TEMPLATE * per_sandbox),
                 guaranteed: 2,
             },
             api_connections: FairShare {
-                capacity: capacity(PER_API_CONNECTION).min(MAX_API_CONNECTIONS),
+                capacity: (connections / 2 / PER_API_CONNECTION).min(MAX_API_CONNECTIONS),
                 guaranteed: 16,
+            },
+            seats_per_host,
+            optional: OptionalFiles {
+                for_sandboxes: optional,
+                max_sandboxes_beside_cache: (borrowed > 0)
+                    .then(|| seats.saturating_sub(borrowed.div_ceil(per_sandbox))),
             },
         }
     }
@@ -106,7 +132,7 @@ mod tests {
 
     #[test]
     fn a_tenant_that_holds_too_many_connections_leaves_room_for_others() {
-        let connections = Quota::new(Budget::new(1 << 20, 400, 3).api_connections);
+        let connections = Quota::new(Budget::new(1 << 20, 1, 400, 3).api_connections);
 
         let mut held = take_all(&connections, 1);
 
@@ -130,12 +156,34 @@ mod tests {
 
     #[test]
     fn any_number_of_tenants_leave_enough_for_the_seats() {
-        let Budget { templates, api_connections, .. } = Budget::new(4096, 400, 5);
         let most = |share| {
             let quota = Quota::new(share);
-            (0..1000).flat_map(|tenant| take_all(&quota, tenant)).collect::<Vec<_>>().len() as u64
+            (0..5000).flat_map(|tenant| take_all(&quota, tenant)).collect::<Vec<_>>().len() as u64
         };
+        for limit in [1024, 4096, 8192, 20_000, 65_536] {
+            for (hosts, each) in [(1, 3), (1, 5), (4, 3), (12, 3), (30, 3), (30, 5)] {
+                let Budget { templates, api_connections, seats_per_host, optional } =
+                    Budget::new(limit, hosts, 400, each);
+                let seats = hosts * u64::from(seats_per_host);
+                let with_cache = optional.max_sandboxes_beside_cache.unwrap_or(seats) * each
+                    + OpenFiles::capacity_under(limit);
 
-        assert!(most(templates) * 9 + most(api_connections) * PER_API_CONNECTION <= 4096 - 2000 - RESERVE);
+                let total = with_cache.max(seats * each)
+                    + optional.for_sandboxes
+                    + most(templates) * SANDBOXES_PER_TEMPLATE * each
+                    + most(api_connections) * PER_API_CONNECTION;
+
+                assert!(total + RESERVE <= limit, "{total} of {limit}, with {hosts} hosts");
+            }
+        }
+    }
+
+    #[test]
+    fn seats_are_given_up_only_when_files_are_short() {
+        let plenty = Budget::new(1 << 20, 30, 400, 3);
+        assert_eq!((plenty.seats_per_host, plenty.optional.for_sandboxes), (400, 24_000));
+        assert_eq!(plenty.optional.max_sandboxes_beside_cache, None);
+        assert_eq!(Budget::new(4096, 2, 400, 3).seats_per_host, 400);
+        assert_eq!(Budget::new(20_000, 30, 400, 3).seats_per_host, 176);
     }
 }

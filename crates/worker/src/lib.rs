@@ -71,7 +71,7 @@ impl<B: Backend> Worker<B> {
             zone: node.zone_id(),
             incarnation: Incarnation(rand::random()),
             hosts: node.hosts.iter().map(|host| host.id).collect(),
-            seats_per_host: settings.sandboxes_per_host,
+            seats_per_host: settings.sandboxes_per_host.min(backend.max_seats_per_host()),
             start_permits: backend.start_permits(),
             cloned_languages: backend.cloned_languages(),
         };

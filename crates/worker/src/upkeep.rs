@@ -18,7 +18,6 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
 const SWEPT_PER_STEP: usize = 400;
 /// A worker with very many sandboxes takes longer over a sweep, so that its cost does not grow with their number.
 const MIN_SWEEP_PAUSE: Duration = Duration::from_millis(100);
-const EVICTION_INTERVAL: Duration = Duration::from_millis(100);
 
 impl<B: Backend> Worker<B> {
     pub fn start_upkeep(self: &Rc<Self>) {
@@ -26,7 +25,6 @@ impl<B: Backend> Worker<B> {
         spawn_local(self.clone().sweep());
         spawn_local(self.clone().watch_memory());
         spawn_local(self.clone().watch_pids());
-        spawn_local(self.clone().keep_files_free());
         spawn_local(self.clone().ask_for_networks());
         let worker = self.clone();
         spawn_local(async move { worker.run_queues.release_on_timer().await });
@@ -50,14 +48,6 @@ impl<B: Backend> Worker<B> {
                 is_failing.set(u8::from(scheduler.is_failing(now)));
                 scheduler.tick(delay, now, out);
             });
-        }
-    }
-
-    async fn keep_files_free(self: Rc<Self>) {
-        let Some(most) = self.backend.max_sandboxes() else { return };
-        loop {
-            self.schedule(|scheduler, now, out| scheduler.evict_beyond(most, now, out));
-            sleep(EVICTION_INTERVAL).await;
         }
     }
 

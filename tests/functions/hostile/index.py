@@ -372,6 +372,22 @@ def start_daemon(then):
     {"return": nothing, "spin": spin, "exit": sys.exit}[then]()
 
 
+def leave_long_reads(processes):
+    """Each goes on reading 2 GB of holes, in one call, into a small buffer."""
+    holes, buffers = os.memfd_create("holes"), [mmap.mmap(-1, 2 << 20)] * 1000
+    os.ftruncate(holes, 2 << 30)
+    gate, opener = os.pipe()
+    for _ in range(processes):
+        if not os.fork():
+            os.close(opener)
+            os.read(gate, 1)
+            while True:
+                os.preadv(holes, buffers, 0)
+    os.close(opener)
+    # So that they have begun, however busy the machine is.
+    time.sleep(1)
+
+
 def die_slowly(seconds):
     """Leaves millions of mappings for the kernel to take apart, on one core."""
     have_scheduled(f"core {max(os.sched_getaffinity(0))}")

@@ -83,6 +83,9 @@ async fn answer(caller: &Caller, operation: &str, request: &Request) -> Result<V
             request.resource_ids.iter().chain([&request.resource_id]).filter(|id| !id.is_empty()).peekable();
         ids.peek().is_none() || ids.any(|id| id.strip_prefix("function:") == Some(name))
     };
+    if matches!(operation, "RegisterScalableTarget" | "PutScheduledAction" | "DeleteScheduledAction") {
+        caller.control.seats.refresh(&caller.control.owners).await;
+    }
     match operation {
         "RegisterScalableTarget" => {
             caller.edit(|account| register(caller, account, name, request)).await?;

@@ -100,7 +100,7 @@ pub fn check_room(
     {
         in_partition.add(other, None, |_| true);
     }
-    let seats = catalog.cell(account.home()).cell.roster.len() as u64 * u64::from(control.sandboxes_per_host);
+    let seats = control.seats.of(catalog.cell(account.home()).cell.roster.iter().copied());
     in_partition.check(steps, seats * lease::tuning::MAX_PROVISIONED_PERCENT / 100).map_err(|(when, wanted, free)| {
         format!("From {when} {wanted} sandboxes would be booked, but the cluster has room for {free}. Ask the operator to add workers.")
     })

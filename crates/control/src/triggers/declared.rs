@@ -33,6 +33,9 @@ async fn declare(named: Named, Body(declared): Body<DeclaredTriggers>) -> Result
         set_schedule(&named, account, &declared)?;
         set_bookings(&named, account, &declared)
     };
+    if !declared.bookings.is_empty() {
+        named.caller.control.seats.refresh(&named.caller.control.owners).await;
+    }
     let before = named.caller.account().await?;
     let mut after = Account::clone(&before);
     edit(&mut after)?;

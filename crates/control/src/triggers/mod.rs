@@ -8,7 +8,10 @@ pub mod mappings;
 mod overview;
 pub mod rules;
 mod scheduler;
+mod seats;
 mod timers;
+
+pub use seats::Seats;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

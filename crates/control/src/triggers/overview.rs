@@ -37,6 +37,9 @@ async fn list(caller: Caller, Query(search): Query<Search>) -> Result<Json<Trigg
     });
     let listed: Vec<_> = found.by_ref().take(PAGE).collect();
     let next = found.next().and(listed.last()).map(|(key, _)| (*key).clone());
+    if listed.iter().any(|(_, resource)| matches!(***resource, Resource::Booking(_))) {
+        caller.control.seats.refresh(&caller.control.owners).await;
+    }
     let statuses = statuses(&caller, listed.iter().map(|(key, _)| (*key).clone()).collect()).await;
     let (is_partial, mut statuses) = (statuses.is_none(), statuses.into_iter().flatten());
     let now = caller.control.store_clock.now_at_least();

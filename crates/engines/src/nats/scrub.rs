@@ -62,7 +62,7 @@ async fn scrub(data_dir: &Path, server: &Server) -> Result<Option<Damage>> {
 
 /// Checks every record, and that the files have as many messages as the server believes.
 async fn scrub_stream(data_dir: &Path, server: &Server, stream: &str) -> Result<Option<Damage>> {
-    // A stream that is new, or whose settings were damaged, is not open until a client asks for it.
+    // A stream that is new, or whose settings were damaged, is not open until the supervisor has made it.
     let extent = async || within(REQUEST_TIMEOUT, server.current()?.extent(stream)).await.ok();
     let before = extent().await;
     if stream == "LOGS" {

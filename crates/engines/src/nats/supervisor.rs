@@ -1,4 +1,4 @@
-//! Runs beside a NATS server, and sees it through a full or damaged disk with no operator.
+//! Runs beside a NATS server, makes its streams, and sees it through a full or damaged disk with no operator.
 //!
 //! After one failed write a stream refuses everything until it is opened again, even the deletions that
 //! would make room. So the supervisor turns new data away while there is still room to drain the old, and
@@ -58,7 +58,9 @@ impl Supervisor {
         let connection = Servers::connect(&own).expect("it is given one server")[0].clone();
         loop {
             let scrub = tokio::spawn(scrub::until_damaged(self.config.data_dir.clone(), connection.clone()));
+            let making_streams = tokio::spawn(connection.clone().make_streams());
             self.until_failure(server, &scrub).await;
+            making_streams.abort();
             scrub.abort();
             match scrub.await {
                 Ok(damage) => self.report("scrub_disk", &anyhow!("{damage}; reopening the streams")),

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
+use jetstream::servers::{self, Servers};
 use model::{Node, NodeConfig, Role, Settings, Topology};
 
 pub struct Stores {
@@ -35,8 +36,9 @@ impl Stores {
     pub fn restart(&mut self, index: usize) {
         self.kill(index);
         fs::create_dir_all(self.disk(index)).unwrap();
-        let supervisor = engines::nats::Supervisor::new(self.config(self.topology.nodes[index].clone()));
-        let file = supervisor.first_config().unwrap();
+        let config = self.config(self.topology.nodes[index].clone());
+        let file = engines::nats::Supervisor::new(config.clone()).first_config().unwrap();
+        servers::spawn(Servers::connect(&config).unwrap()[index].clone().make_streams());
         let program = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../target/release/nats-server");
         let child = Command::new(program).arg("-c").arg(file).stderr(Stdio::null()).spawn();
         self.running[index] = Some(child.expect("nats-server is missing: run `make build`"));

@@ -7,7 +7,8 @@ use model::LogEntry;
 use ring::digest::{SHA256, digest};
 use tokio::time::sleep;
 
-use super::{LOSSES_AT_ONCE, Life, Notices, RETURNED, UNLISTED};
+use super::everyone::Silences;
+use super::{LOSSES_AT_ONCE, LastLeases, Life, Notices, RETURNED};
 use crate::batch::{Batch, Source, encode, shipments};
 use crate::messages::{FunctionLog, Reply, Request};
 use crate::service::Node;
@@ -19,7 +20,7 @@ const MISSED: &str =
 
 impl Notices {
     /// Says whether all are stored.
-    async fn store(&self, node: &Node, source: Source) -> bool {
+    pub(super) async fn store(&self, node: &Node, source: Source) -> bool {
         let batch = |(log, function): &FunctionLog| {
             let hash = digest(&SHA256, &encode(&(self.id, self.text == RETURNED, log, function)));
             let number = u64::from_le_bytes(*hash.as_ref().first_chunk().expect("it has 32 bytes"));
@@ -37,19 +38,21 @@ impl Notices {
 }
 
 /// What fails is tried again at the next tick.
-pub async fn keep_announcing(node: Node, mirror: Mirror) {
-    loop {
+pub async fn keep_announcing(node: Node, mirror: Mirror, leases: LastLeases) {
+    let mut silences = Silences::default();
+    for tick in 0.. {
         sleep(WITNESS_TICK).await;
+        leases.look_up(&node.witness, node.witness.overdue(tick)).await;
         let due =
             stream::iter(node.witness.tick()).map(|(source, life)| announce(node.clone(), source, life));
         let unlisted = due.buffered(LOSSES_AT_ONCE).collect::<Vec<_>>().await;
-        announce_to_all(&node, &mirror, unlisted.into_iter().flatten().collect()).await;
+        silences.announce(&node, &mirror, unlisted.into_iter().flatten().collect()).await;
         announce_missed_segments(&node, &mirror).await;
         node.witness.save().await;
     }
 }
 
-/// Gives back a life that is lost, and whose list no node has.
+/// Gives back a life that is lost, and whose whole list no node has.
 async fn announce(node: Node, source: Source, life: Life) -> Option<(Source, Life)> {
     let replies = node.router.call_all(&Request::Liveness { source, life: life.id }).await;
     if life.has_returned() || node.witness.confirm(source, &life, &replies) {
@@ -59,18 +62,6 @@ async fn announce(node: Node, source: Source, life: Life) -> Option<(Source, Lif
         }
     }
     None
-}
-
-/// Workers that were lost together share one notice.
-async fn announce_to_all(node: &Node, mirror: &Mirror, lost: Vec<(Source, Life)>) {
-    let Some((source, first)) = lost.first() else { return };
-    let mut functions = all_functions(mirror);
-    functions.retain(|function| !first.recovered.contains(function));
-    let notices =
-        Notices { text: UNLISTED, unix_ms: (node.store.storage.clock)(), id: [first.id, 0], functions };
-    if notices.store(node, *source).await {
-        lost.iter().for_each(|(source, life)| node.witness.mark_announced(*source, life));
-    }
 }
 
 async fn announce_missed_segments(node: &Node, mirror: &Mirror) {
@@ -86,7 +77,7 @@ async fn announce_missed_segments(node: &Node, mirror: &Mirror) {
     }
 }
 
-fn all_functions(mirror: &Mirror) -> Vec<FunctionLog> {
+pub(super) fn all_functions(mirror: &Mirror) -> Vec<FunctionLog> {
     let mut functions = Vec::new();
     for account in mirror.catalog().tenants() {
         functions.extend(account.functions.keys().map(|name| (account.tenant.log, name.clone())));

@@ -3,27 +3,30 @@
 //! A worker that loses its disk or never starts again can't say so itself. So before a function first runs, the worker tells every
 //! control node, by messages that don't wait for the bucket. Any of them may write the notices, and the ledger keeps one of each.
 //!
-//! Those lists are only in memory. A control node saves which workers are running, and if one is lost whose list no node has,
-//! every function is told.
+//! Those lists are only in memory, and a worker that is cut off goes on starting functions. So a control node saves which workers
+//! are running, and asks the owners whether a silent one still gets leases. If no node has a whole list, [`everyone`] is told.
 
 mod announce;
+mod everyone;
+mod leases;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::IpAddr;
 use std::path::PathBuf;
 use std::sync::{Mutex, MutexGuard};
 
 pub use self::announce::keep_announcing;
+pub use self::leases::{AskOwners, LastLeases};
 use crate::batch::Source;
 use crate::messages::{FunctionLog, Liveness, Printing, Reply};
 use crate::state_file::StateFile;
-use crate::tuning::{LOST_AFTER_TICKS, WAL_ROTATION_INTERVAL};
+use crate::tuning::{LOST_AFTER_TICKS, OVERDUE_AFTER_TICKS, WAL_ROTATION_INTERVAL, WITNESS_TICK};
 
 const LOST: &str =
     "a worker that ran this function was lost, so the last lines that it printed there may be missing";
 const SILENT: &str =
     "a worker that ran this function is out of reach, so the last lines that it printed there may be missing";
 const RETURNED: &str = "the worker that was out of reach is back, and has kept this function's lines";
-const UNLISTED: &str = "a worker was lost while the control nodes were down. If this function ran there, its last lines may be missing";
 /// Of each worker, and of each of its lives.
 const MAX_LIVES: usize = 4;
 const MAX_FUNCTIONS: usize = 50_000;
@@ -41,13 +44,18 @@ type Saved = Vec<(Source, u64, bool)>;
 #[derive(Clone, Default)]
 struct Life {
     id: u64,
+    address: Option<IpAddr>,
     /// `None` if this node has not heard from it since it restarted.
     listed_ms: Option<u64>,
     functions: BTreeSet<FunctionLog>,
+    /// Its latest lease, as far as the owners were asked.
+    leased_ms: u64,
     /// Those that the next life has seen to.
     recovered: BTreeSet<FunctionLog>,
     /// Those that were told of its silence, and the `listed_ms` of then.
     told: Option<(u64, BTreeSet<FunctionLog>)>,
+    /// Since its silence was announced, it has been heard, or is known to have stopped in order.
+    is_back: bool,
     is_replaced: bool,
     /// It stopped in order, or another node has seen to it.
     is_settled: bool,
@@ -94,11 +102,19 @@ impl Witness {
     }
 
     /// Returns whether there is something new to [save](Self::save).
-    pub fn hear(&self, source: Source, printing: Printing, has_heartbeat: bool) -> bool {
+    pub fn hear(
+        &self,
+        source: Source,
+        address: Option<IpAddr>,
+        printing: Printing,
+        has_heartbeat: bool,
+    ) -> bool {
         let Printing { life: id, listed_ms, functions, recovered, stopped_life } = printing;
         let (mut workers, listed_ms) = (self.lock(), Some(listed_ms));
         let lives = workers.entry(source).or_default();
-        lives.iter_mut().for_each(|life| life.is_settled |= Some(life.id) == stopped_life);
+        if let Some(life) = lives.iter_mut().find(|life| Some(life.id) == stopped_life) {
+            (life.is_settled, life.is_back) = (true, true);
+        }
         let is_new = lives.iter().all(|life| life.id != id);
         if is_new {
             if let Some(last) = lives.back_mut() {
@@ -115,7 +131,8 @@ impl Witness {
             life.functions.clear();
         }
         (life.listed_ms, life.silent_ticks, life.is_settled) = (listed_ms, 0, stopped_life == Some(id));
-        (life.is_replaced, life.is_announced) = (false, false);
+        (life.is_replaced, life.is_announced, life.is_back) = (false, false, true);
+        life.address = address;
         extend(&mut life.functions, functions);
         is_new || life.is_settled
     }
@@ -125,6 +142,28 @@ impl Witness {
         let known =
             self.with(source, id, |it| (it.is_settled || it.listed_ms.is_some()).then(|| it.liveness()));
         known.flatten().map_or(Reply::Noted, Reply::Liveness)
+    }
+
+    /// The silent lives to ask the owners about: at each tick at first, and seldom once they have been announced.
+    fn overdue(&self, tick: u32) -> Vec<(Source, u64)> {
+        let is_overdue = |life: &Life| {
+            let is_time = !life.is_announced || tick.is_multiple_of(LOST_AFTER_TICKS);
+            life.has_heartbeat && !life.is_settled && life.silent_ticks >= OVERDUE_AFTER_TICKS && is_time
+        };
+        let workers = self.lock();
+        let latest = workers.iter().filter_map(|(source, lives)| Some((*source, lives.back()?)));
+        latest.filter(|(_, life)| is_overdue(life)).map(|(source, life)| (source, life.id)).collect()
+    }
+
+    fn note_lease(&self, source: Source, id: u64, leased_ms: u64) {
+        self.with(source, id, |life| {
+            let had_list = life.has_whole_list();
+            // Otherwise the lease may be the next life's.
+            if !life.is_replaced {
+                life.leased_ms = life.leased_ms.max(leased_ms);
+            }
+            life.is_announced &= life.has_whole_list() == had_list;
+        });
     }
 
     /// Returns the lives that may need notices.
@@ -160,8 +199,10 @@ impl Witness {
     fn mark_announced(&self, source: Source, copy: &Life) {
         self.with(source, copy.id, |life| {
             let is_silent = !copy.has_returned() && !copy.is_replaced;
-            life.told = copy.listed_ms.filter(|_| is_silent).map(|ms| (ms, copy.functions.clone()));
+            let listed_ms = copy.listed_ms.filter(|_| is_silent && copy.has_whole_list());
+            life.told = listed_ms.map(|ms| (ms, copy.functions.clone()));
             life.is_announced = !copy.has_returned() && life.silent_ticks >= copy.silent_ticks;
+            life.is_back = !life.is_announced || life.is_settled;
         });
     }
 
@@ -191,12 +232,17 @@ impl Life {
     }
 
     fn has_returned(&self) -> bool {
-        self.told.is_some() && !self.is_announced
+        self.told.is_some() && self.is_back
     }
 
-    /// `None` without a list. A loss is dated when the worker's next heartbeat was due.
+    fn has_whole_list(&self) -> bool {
+        let slack_ms = (OVERDUE_AFTER_TICKS * WITNESS_TICK).as_millis() as u64;
+        self.listed_ms.is_some_and(|listed_ms| self.leased_ms <= listed_ms.saturating_add(slack_ms))
+    }
+
+    /// `None` if everyone must be told. A loss is dated when the worker's next heartbeat was due.
     fn notices(&self, now_ms: u64) -> Option<Notices> {
-        let listed_ms = self.listed_ms?;
+        let listed_ms = self.listed_ms.filter(|_| self.has_whole_list() || self.has_returned())?;
         Some(match self.told.clone().filter(|_| self.has_returned()) {
             Some((told_ms, told)) => Notices {
                 text: RETURNED,
@@ -223,6 +269,7 @@ mod tests {
     /// The latest life that stopped in order.
     const STOPPED: u64 = 9;
     const AGREES: &[Reply] = &[Reply::Liveness(Liveness::Lost)];
+    const EVERYONE: (&str, &str) = ("", "all");
     const LONG: u32 = 2 * LOST_AFTER_TICKS;
 
     fn witness() -> Witness {
@@ -233,7 +280,7 @@ mod tests {
         let [functions, recovered] =
             [functions, recovered].map(|names| names.iter().map(|it| (LogId(1), it.to_string())).collect());
         let printing = Printing { life, listed_ms, functions, recovered, stopped_life: Some(STOPPED) };
-        witness.hear(Source::worker("w"), printing, true);
+        witness.hear(Source::worker("w"), None, printing, true);
     }
 
     /// Checks the notices of so many ticks, each with the names of its functions.
@@ -243,7 +290,9 @@ mod tests {
         for (source, life) in (0..ticks).flat_map(|_| witness.tick()) {
             if life.has_returned() || witness.confirm(source, &life, replies) {
                 let names = |it: &Notices| Vec::from_iter(it.functions.iter().map(|it| &*it.1)).join(" ");
-                told.push(life.notices(0).map_or((UNLISTED, "all".into()), |it| (it.text, names(&it))));
+                told.push(
+                    life.notices(0).map_or((EVERYONE.0, EVERYONE.1.into()), |it| (it.text, names(&it))),
+                );
                 witness.mark_announced(source, &life);
             }
         }
@@ -285,6 +334,49 @@ mod tests {
     }
 
     #[test]
+    fn functions_are_told_when_a_silent_worker_turns_out_to_have_stopped_in_order() {
+        let witness = &witness();
+        let functions = vec![(LogId(1), "busy".into())];
+        witness.hear(
+            Source::worker("w"),
+            None,
+            Printing { life: STOPPED, functions, ..Printing::default() },
+            true,
+        );
+        expect(witness, LONG, AGREES, &[(SILENT, "busy")]);
+
+        hear(witness, 1, 2, &[], &[]);
+
+        expect(witness, 2, AGREES, &[(RETURNED, "busy")]);
+    }
+
+    #[test]
+    fn everyone_is_told_once_of_a_silent_worker_that_got_a_lease_after_its_list_was_due() {
+        let witness = &witness();
+        let lease_at = |ms| witness.overdue(0).into_iter().for_each(|it| witness.note_lease(it.0, it.1, ms));
+        hear(witness, 1, 0, &["busy"], &[]);
+        expect(witness, OVERDUE_AFTER_TICKS, AGREES, &[]);
+
+        lease_at(WAL_ROTATION_INTERVAL.as_millis() as u64);
+        expect(witness, LONG - OVERDUE_AFTER_TICKS, AGREES, &[(SILENT, "busy")]);
+        lease_at(100_000);
+        expect(witness, LONG, AGREES, &[EVERYONE]);
+        lease_at(200_000);
+        expect(witness, LONG, AGREES, &[]);
+    }
+
+    #[test]
+    fn a_lease_of_the_workers_next_life_says_nothing_of_the_last_ones_list() {
+        let witness = &witness();
+        hear(witness, 1, 0, &["busy"], &[]);
+        hear(witness, 2, 50_000, &[], &[]);
+
+        witness.note_lease(Source::worker("w"), 1, 51_000);
+
+        expect(witness, 1, AGREES, &[(LOST, "busy")]);
+    }
+
+    #[test]
     fn a_control_node_that_was_cut_off_tells_nobody() {
         let witness = &witness();
         hear(witness, 1, 1, &["busy"], &[]);
@@ -310,7 +402,7 @@ mod tests {
         let second = restart(first).await;
 
         expect(&second, LONG, AGREES, &[]);
-        expect(&second, LONG, &[Reply::Noted], &[(UNLISTED, "all")]);
+        expect(&second, LONG, &[Reply::Noted], &[EVERYONE]);
         expect(&restart(second).await, LONG, &[Reply::Noted], &[]);
     }
 }

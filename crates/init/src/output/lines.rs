@@ -92,14 +92,14 @@ impl Unfinished {
     fn extend(&mut self, bytes: &[u8], pass_on: &mut impl FnMut(Line)) {
         for piece in bytes.split_inclusive(|byte| *byte == b'\n') {
             self.bytes.extend(piece);
-            if piece.ends_with(b"\n") {
+            let is_whole = piece.ends_with(b"\n");
+            while self.bytes.len() - usize::from(is_whole) > CHUNK_BYTES {
+                let rest = self.bytes.split_off(place_to_split(&self.bytes[..CHUNK_BYTES]));
                 self.finish(pass_on);
-            } else if self.bytes.len() >= CHUNK_BYTES {
-                // The rest of its last character, or the letter after a record's mark, may not have been read yet.
-                let last_start = self.bytes.iter().rev().take(3).position(|byte| *byte >= 0xc0);
-                let tail = self.bytes.split_off(self.bytes.len() - last_start.map_or(0, |back| back + 1));
+                self.bytes = rest;
+            }
+            if is_whole {
                 self.finish(pass_on);
-                self.bytes = tail;
             }
         }
     }
@@ -129,6 +129,14 @@ impl Unfinished {
         }
         Line { level: self.record.flatten(), bytes }
     }
+}
+
+/// Between a record's lines, so that a search finds each of them, or else between characters.
+fn place_to_split(bytes: &[u8]) -> usize {
+    // The last character may go on after these bytes, as may a record's mark.
+    let unfinished = bytes.iter().rev().take(3).position(|byte| *byte >= 0xc0).map_or(0, |back| back + 1);
+    // A mark and its letter alone would be an empty event.
+    memchr::memrchr(RECORD_LINE_BREAK, bytes).filter(|at| *at > 2).unwrap_or(bytes.len() - unfinished)
 }
 
 /// Where a record starts in a line, and its level.
@@ -173,6 +181,22 @@ mod tests {
         for mix in 0..8_usize.pow(5) {
             let output = [0, 3, 6, 9, 12].map(|shift| pieces[mix >> shift & 7]).concat();
             assert_eq!(lines_of(&output, 1), lines_of(&output, output.len()), "{output:x?}");
+        }
+    }
+
+    #[test]
+    fn a_long_record_is_split_between_its_lines_however_it_is_read() {
+        let lines = Vec::from_iter((0..5000).map(|seat| format!("{seat:.<100}")));
+        let text = Vec::from_iter(lines.iter().map(String::as_bytes)).join(&RECORD_LINE_BREAK);
+        let output = [b"\xffI", &text[..], b"\n"].concat();
+
+        let events = lines_of(&output, 1);
+
+        assert!(events.concat() == lines.join("\n"));
+        assert!(events.iter().flat_map(|event| event.trim().lines()).eq(&lines));
+        assert!(events.iter().all(|event| event.len() <= CHUNK_BYTES));
+        for read_bytes in [1001, 2048, output.len()] {
+            assert!(lines_of(&output, read_bytes) == events, "{read_bytes}");
         }
     }
 

@@ -212,8 +212,22 @@ impl Cluster {
 
     /// The sum of every Prometheus series that starts with `prefix`.
     pub async fn metric_of(&self, node: &Node, prefix: &str) -> Result<f64> {
+        self.sum_of_series(node, |line| line.starts_with(prefix)).await
+    }
+
+    /// How many sandboxes the workers have started, whether or not they are still there. Templates don't count.
+    pub async fn sandboxes_started(&self) -> Result<f64> {
+        let is_wanted = |line: &str| {
+            line.starts_with("lanternfish_sandbox_start_seconds_count")
+                && !line.contains(r#"kind="template""#)
+        };
+        let workers = self.with_role(Role::Worker)?;
+        Ok(try_join_all(workers.iter().map(|node| self.sum_of_series(node, is_wanted))).await?.iter().sum())
+    }
+
+    async fn sum_of_series(&self, node: &Node, is_wanted: impl Fn(&str) -> bool) -> Result<f64> {
         let page = self.api.get(&node.metrics).await?;
-        let series = page.lines().filter(|line| line.starts_with(prefix));
+        let series = page.lines().filter(|line| is_wanted(line));
         Ok(series.filter_map(|line| line.rsplit_once(' ')?.1.parse::<f64>().ok()).sum())
     }
 }

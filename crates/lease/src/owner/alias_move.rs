@@ -2,8 +2,8 @@
 //!
 //! The control node that is about to commit the move asks again and again, and each question starts a few more sandboxes,
 //! until there are enough or the control node stops waiting. After the commit, a shrinking part of the traffic still goes to
-//! the old version, and the move is acknowledged when none does. That *shift* is soft state. Any other change to the alias
-//! ends it, and so does a new owner.
+//! the old version, and the new one's leases order the sandboxes that are still missing. The move is acknowledged when that
+//! *shift* is over. It is soft state: any other change to the alias ends it, and so does a new owner.
 
 use std::sync::Arc;
 
@@ -29,15 +29,23 @@ pub struct Shifts(Vec<Shift>);
 #[derive(Clone, Copy, Debug, Hash)]
 struct Shift {
     alias_move: AliasMove,
+    /// How many sandboxes the version that gains will need.
+    wanted: u32,
     asked_at: Time,
 }
 
 impl Shifts {
-    fn note(&mut self, mut alias_move: AliasMove, now: Time) {
+    fn note(&mut self, mut alias_move: AliasMove, wanted: u32, now: Time) {
         let last = self.0.iter().find(|it| it.alias_move.to == alias_move.to);
         alias_move.shifts_at.take_if(|_| last.is_none_or(|last| now - last.asked_at > MAX_SHIFT_DELAY));
         self.0.retain(|it| it.alias_move.to != alias_move.to && now - it.asked_at < SHIFT_TIME);
-        self.0.push(Shift { alias_move, asked_at: now });
+        self.0.push(Shift { alias_move, wanted, asked_at: now });
+    }
+
+    /// How many sandboxes the version will need, if traffic is shifting to it.
+    pub fn wanted(&self, version: VersionId, now: Time) -> Option<u32> {
+        let shift = self.0.iter().find(|it| it.alias_move.to == version)?;
+        (now - shift.asked_at < SHIFT_TIME).then_some(shift.wanted)
     }
 
     /// The version that is to run this invoke.
@@ -48,7 +56,7 @@ impl Shifts {
         now: Time,
     ) -> &'a Arc<Version> {
         let (&ResolvedRequest { function, version, .. }, seed) = (resolved, acquire.seed);
-        let old_version = |Shift { alias_move, asked_at }: &Shift| {
+        let old_version = |Shift { alias_move, asked_at, .. }: &Shift| {
             let Some(Qualifier::Alias(name)) = &acquire.target.qualifier else { return None };
             // The seed's remainder has chosen between a canary and the main version, so this goes by its size.
             let is_due = now - *asked_at >= SHIFT_TIME.mul_f64(f64::from(seed) / f64::from(u32::MAX));
@@ -76,12 +84,10 @@ impl Owner {
         let wanted = startable.limit.min(share as u32);
         let is_large = wanted >= MIN_SHIFTED_RUNS;
         if is_large {
-            self.shifts.note(alias_move, context.now);
+            self.shifts.note(alias_move, wanted, context.now);
         }
 
-        let stock = self.seats.stock(to);
-        let room = (MAX_STARTS_PER_HOST * self.ring.len() as u32).saturating_sub(stock.starting);
-        let count = wanted.saturating_sub(stock.total()).min(room).min(MAX_STARTS_PER_QUESTION);
+        let count = self.starts_due(to, wanted).min(MAX_STARTS_PER_QUESTION);
         if count > 0 {
             self.scale_out_templates(&startable, wanted, context);
             self.prewarm(&startable, count, Purpose::Ramp, context);
@@ -89,6 +95,13 @@ impl Owner {
         let stock = self.seats.stock(to);
         let is_starting = stock.starting > 0 || self.is_building_template(to);
         PrewarmProgress { is_under_way: stock.idle + stock.running < wanted && is_starting, is_large }
+    }
+
+    /// How many more sandboxes to order now for a version that a move will give `wanted` runs.
+    pub(super) fn starts_due(&self, version: VersionId, wanted: u32) -> u32 {
+        let stock = self.seats.stock(version);
+        let room = (MAX_STARTS_PER_HOST * self.ring.len() as u32).saturating_sub(stock.starting);
+        wanted.saturating_sub(stock.total()).min(room)
     }
 
     /// Idle sandboxes are used newest first, so those that ran lately show the peak of that time.

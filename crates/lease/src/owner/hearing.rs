@@ -42,6 +42,21 @@ impl Owner {
         }
     }
 
+    /// Reads the seat that a message frees, and perhaps its run's counts. The result only keeps the compiler from skipping that.
+    #[inline]
+    pub fn read_ahead(&self, message: &FromHost, with_counts: bool) -> Option<u64> {
+        let HostEvent::Free { seat, .. } = message.news else { return None };
+        let index = *self.member_index.get(&message.host)?;
+        let State::Leased(Run { claim, .. }) = self.seats.get(SeatId::new(index, seat))?.state else {
+            return None;
+        };
+        if !with_counts {
+            return Some(claim.tenant.0);
+        }
+        let of_pool = self.seats.usage(claim.pool())?.by_host.count(&index);
+        Some((of_pool ^ self.seats.load_of_tenant(index, claim.tenant).leased).into())
+    }
+
     pub fn host_lost(&mut self, host: HostId) {
         if let Some(&index) = self.member_index.get(&host) {
             self.members[index].lose_track();

@@ -79,7 +79,21 @@ impl Owner {
         if let Some(version) = &grant.start {
             self.note_start(version, self.member_index[&grant.lease.host], Need::Traffic, context);
         }
-        if self.has_backlog(context.now) || !cold && !self.prewarmer.ramps.contains_key(&version) {
+        if self.has_backlog(context.now) {
+            return;
+        }
+        // A shift looks like a steep ramp, but its end is known. Spares beyond that would displace the old version's
+        // sandboxes, which a rollback needs.
+        if let Some(wanted) = self.shifts.wanted(version, context.now)
+            && self.seats.stock(version).running <= wanted
+        {
+            let count = self.starts_due(version, wanted).min(MAX_PREWARMS_PER_PEAK);
+            if let Ok(startable) = self.resolve(acquire).map(|resolved| resolved.startable()) {
+                self.prewarm(&startable, count, Purpose::Ramp, context);
+            }
+            return;
+        }
+        if !cold && !self.prewarmer.ramps.contains_key(&version) {
             return;
         }
         let stock = self.seats.stock(version);

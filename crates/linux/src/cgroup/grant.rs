@@ -3,7 +3,8 @@
 //! Version 2 has `memory.high`, which only slows each process down, so a hard limit above it stops a tenant that has very many.
 //! One that a neighbour must make room for is frozen before that.
 //! Version 1 has a hard limit whose OOM killer is off. There a page fault waits, but a system
-//! call that needs memory fails, so grants must be raised early.
+//! call that needs memory fails, so grants must be raised early. A tenant with *credit* has that limit above its grant, and is frozen
+//! when it is found between them.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -15,12 +16,17 @@ use super::{OwnedCgroup, read_number, write};
 
 /// The kernel charges in batches, so usage may stop this far short of a limit.
 const CHARGE_TOLERANCE: u64 = 1 << 20;
+/// The kernel's figure lags, and a file may have been read again since.
+const MAX_CACHED_AFTER_REFUSAL: u64 = 8 << 20;
 const UNLIMITED: u64 = 1 << 50;
 
 pub(super) struct Grant {
     bytes: AtomicU64,
+    credit: AtomicU64,
     hard_limit: AtomicU64,
     is_frozen: AtomicBool,
+    /// Version 1's count of charges that have met the limit, as last read.
+    limit_hits: AtomicU64,
     /// By [`now`](crate::now).
     waited_at_us: AtomicU64,
 }
@@ -29,8 +35,10 @@ impl Default for Grant {
     fn default() -> Self {
         Self {
             bytes: UNLIMITED.into(),
+            credit: 0.into(),
             hard_limit: 0.into(),
             is_frozen: false.into(),
+            limit_hits: 0.into(),
             waited_at_us: 0.into(),
         }
     }
@@ -43,9 +51,24 @@ impl OwnedCgroup {
 
     pub fn grant_memory(&self, bytes: u64) -> anyhow::Result<()> {
         let file = if self.memory == self.unified { "memory.high" } else { "memory.limit_in_bytes" };
-        write(&self.memory, file, bytes)?;
+        write(&self.memory, file, bytes + self.credit())?;
         self.grant.bytes.store(bytes, Relaxed);
         Ok(())
+    }
+
+    pub fn credit(&self) -> u64 {
+        self.grant.credit.load(Relaxed)
+    }
+
+    /// Only for version 1. Credit that is in use can't be taken back, and then all of it stays.
+    pub fn set_credit(&self, bytes: u64) {
+        if bytes != self.credit() && self.limit_total_memory(self.grant() + bytes).is_ok() {
+            self.grant.credit.store(bytes, Relaxed);
+        }
+    }
+
+    pub fn is_using_credit(&self, used: u64) -> bool {
+        self.credit() > 0 && used > self.grant()
     }
 
     /// Sets the limit at which version 2 kills one of this tenant's processes. It does nothing if that is unchanged.
@@ -77,11 +100,15 @@ impl OwnedCgroup {
         }
     }
 
-    /// Makes all of its processes wait, as version 1 does by itself. Each sandbox's own freezing is not affected.
+    /// Makes all of its processes wait, as version 1 does by itself at its limit. Each sandbox's own freezing is not affected.
     pub fn freeze_for_memory(&self, is_frozen: bool) -> anyhow::Result<()> {
-        if self.memory == self.unified && self.is_frozen_for_memory() != is_frozen {
+        if self.is_frozen_for_memory() != is_frozen {
             self.set_frozen(is_frozen)?;
             self.grant.is_frozen.store(is_frozen, Relaxed);
+            // The kernel drops cached files only at the limit. Nobody must lose a run for those.
+            if is_frozen && self.credit() > 0 && self.limit_total_memory(self.grant()).is_ok() {
+                self.grant_memory(self.grant())?;
+            }
         }
         Ok(())
     }
@@ -94,15 +121,29 @@ impl OwnedCgroup {
     pub fn waits_for_memory(&self, used: u64) -> bool {
         let is_waiting = match self.memory == self.unified {
             true => used > self.grant(),
+            false if self.is_using_credit(used) => true,
             false => {
                 used + CHARGE_TOLERANCE >= self.grant()
                     && read_number(&self.memory, "memory.oom_control", "under_oom ").is_ok_and(|it| it > 0)
             }
         };
-        if is_waiting {
-            self.grant.waited_at_us.store(crate::now().as_micros() as u64, Relaxed);
+        if self.has_new_refusal() || is_waiting {
+            self.note_lack();
         }
         is_waiting
+    }
+
+    fn note_lack(&self) {
+        self.grant.waited_at_us.fetch_max(crate::now().as_micros() as u64, Relaxed);
+    }
+
+    /// Whether it has met its limit since the last call, with no cached files left to drop. A system call that fails there
+    /// does not wait, and its process may be gone by the next sample.
+    fn has_new_refusal(&self) -> bool {
+        self.grant_can_refuse()
+            && read_number(&self.memory, "memory.failcnt", "")
+                .is_ok_and(|hits| self.grant.limit_hits.fetch_max(hits, Relaxed) < hits)
+            && self.cached_file_bytes() < MAX_CACHED_AFTER_REFUSAL
     }
 
     /// Whether a system call can fail at the grant. If not, a process is only ever delayed there.
@@ -116,6 +157,9 @@ impl OwnedCgroup {
             used + CHARGE_TOLERANCE >= self.grant()
                 && used + CHARGE_TOLERANCE >= self.grant() + self.cached_file_bytes()
         };
+        if self.has_new_refusal() {
+            self.note_lack();
+        }
         Duration::from_micros(self.grant.waited_at_us.load(Relaxed)) >= time
             || self.memory_bytes().is_ok_and(is_full)
     }
@@ -123,6 +167,8 @@ impl OwnedCgroup {
     /// For a new or vacated cgroup that is to be a tenant's.
     pub(super) fn begin_without_grant(&self) -> anyhow::Result<()> {
         self.set_oom_killer(false)?;
+        // Any so far were the last tenant's.
+        self.has_new_refusal();
         self.limit_overshoot(UNLIMITED)?;
         self.grant_memory(UNLIMITED)
     }

@@ -11,6 +11,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
+use rustix::time::{ClockId, clock_gettime};
+
 use super::Cgroup;
 use crate::sock_diag;
 
@@ -115,14 +117,15 @@ impl Janitor {
             let is_crowded = vacated.len() * workers > MAX_VACATED;
             let due = vacated.pop_front_if(|oldest| is_crowded || oldest.since.elapsed() >= KEEP_TIME);
             drop(vacated);
-            let began = Instant::now();
+            let (began, cpu_before) = (Instant::now(), cpu_time());
             match due.map(|due| due.cgroup.remove().map(|()| due.since.elapsed())) {
                 None => thread::sleep(KEEP_TIME / 10),
                 Some(Err(error)) => tracing::warn!("{error:#}"),
                 Some(Ok(_)) if is_crowded => {}
                 Some(Ok(age)) => {
                     let since_last_start = self.last_start().elapsed();
-                    thread::sleep(pause(began.elapsed(), workers, since_last_start, age));
+                    let removal = Removal { time: began.elapsed(), cpu_time: cpu_time() - cpu_before };
+                    thread::sleep(pause(removal, workers, since_last_start, age));
                 }
             }
         }
@@ -137,14 +140,29 @@ impl Janitor {
     }
 }
 
-/// A worker that has stopped starting sandboxes catches up. It still leaves the lock free for the machine's other workers.
-fn pause(removal_time: Duration, workers: usize, since_last_start: Duration, age: Duration) -> Duration {
+#[derive(Clone, Copy)]
+struct Removal {
+    time: Duration,
+    /// This leaves out the wait for the lock.
+    cpu_time: Duration,
+}
+
+fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
+}
+
+/// A worker that has stopped starting sandboxes catches up. It still leaves the lock free for the machine's other workers,
+/// but owes them nothing for the time that it waited while they held it.
+fn pause(removal: Removal, workers: usize, since_last_start: Duration, age: Duration) -> Duration {
     if age >= OVERDUE_TIME {
-        return KEEP_TIME.min(removal_time);
+        return KEEP_TIME.min(removal.time);
     }
-    let factor =
-        if since_last_start < KEEP_TIME { PAUSE_PER_REMOVAL_TIME } else { QUIET_PAUSE_PER_REMOVAL_TIME };
-    KEEP_TIME.min(removal_time * (factor * workers) as u32)
+    let (time, factor) = if since_last_start < KEEP_TIME {
+        (removal.time, PAUSE_PER_REMOVAL_TIME)
+    } else {
+        (removal.cpu_time, QUIET_PAUSE_PER_REMOVAL_TIME)
+    };
+    KEEP_TIME.min(time * (factor * workers) as u32)
 }
 
 /// Those that were made in these cgroups or beneath them.
@@ -174,12 +192,27 @@ pub(super) fn reset_connections_of(cgroups: &[Cgroup]) {
 }
 
 #[test]
+fn a_quiet_worker_catches_up_though_others_keep_the_lock_busy() {
+    let removal = Removal { time: Duration::from_millis(10), cpu_time: Duration::from_millis(1) };
+
+    assert!((removal.time + pause(removal, 4, KEEP_TIME, KEEP_TIME)) * 400 < KEEP_TIME);
+    assert!(pause(removal, 4, Duration::ZERO, KEEP_TIME) >= removal.time * 80);
+}
+
+#[test]
 fn a_quiet_worker_removes_the_largest_backlog_within_half_a_minute() {
     let (removal, workers) = (Duration::from_millis(1), 4);
     let backlog = (MAX_VACATED / workers) as u32;
 
-    assert!((removal + pause(removal, workers, KEEP_TIME, KEEP_TIME)) * backlog < Duration::from_secs(30));
-    assert!(pause(removal, workers, Duration::ZERO, KEEP_TIME) >= removal * 20 * workers as u32);
+    assert!(
+        (removal + pause(Removal { time: removal, cpu_time: removal }, workers, KEEP_TIME, KEEP_TIME))
+            * backlog
+            < Duration::from_secs(30)
+    );
+    assert!(
+        pause(Removal { time: removal, cpu_time: removal }, workers, Duration::ZERO, KEEP_TIME)
+            >= removal * 20 * workers as u32
+    );
 }
 
 #[test]
@@ -190,6 +223,6 @@ fn each_is_removed_within_a_minute_though_the_lock_is_busy_and_starts_go_on() {
         now = now.max(vacated_at + KEEP_TIME) + removal;
         let age = now - vacated_at;
         assert!(age < Duration::from_secs(60), "a backlog of {age:?}");
-        now += pause(removal, workers, Duration::ZERO, age);
+        now += pause(Removal { time: removal, cpu_time: removal }, workers, Duration::ZERO, age);
     }
 }

@@ -88,6 +88,11 @@ impl Cgroup {
         Ok(true)
     }
 
+    pub fn holds(&self, pid: u32) -> bool {
+        let lists_it = |listing: String| listing.lines().any(|member| member.parse() == Ok(pid));
+        self.dirs().into_iter().any(|dir| read(dir, "cgroup.procs").is_ok_and(lists_it))
+    }
+
     pub fn limit_memory(&self, bytes: u64) -> anyhow::Result<()> {
         // The later files exist only where the kernel accounts for swap and for sockets.
         let (main, others): (_, &[_]) = if self.memory == self.unified {
@@ -129,6 +134,11 @@ impl Cgroup {
 
     pub fn set_frozen(&self, frozen: bool) -> anyhow::Result<()> {
         write(&self.unified, "cgroup.freeze", u8::from(frozen))
+    }
+
+    /// Whether all of its threads have stopped, after [`set_frozen`](Self::set_frozen).
+    pub fn has_frozen(&self) -> anyhow::Result<bool> {
+        Ok(read(&self.unified, "cgroup.events")?.contains("frozen 1"))
     }
 
     pub fn kill(&self) -> anyhow::Result<()> {
@@ -225,6 +235,12 @@ impl Cgroup {
         let prefix = if self.memory == self.unified { "" } else { "total_" };
         let list = |name| read_number(&self.memory, "memory.stat", &format!("{prefix}{name} ")).unwrap_or(0);
         list("active_file") + list("inactive_file")
+    }
+
+    /// Its files in tmpfs, and its shared memory.
+    pub fn shared_bytes(&self) -> u64 {
+        let label = if self.memory == self.unified { "shmem " } else { "total_shmem " };
+        read_number(&self.memory, "memory.stat", label).unwrap_or(0)
     }
 
     /// An upper bound on the kernel's caches of names and inodes. Version 1 has only the figure for all kernel memory.

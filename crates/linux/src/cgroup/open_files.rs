@@ -5,6 +5,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
@@ -19,7 +20,10 @@ const MAX_UNUSED_TIME: Duration = Duration::from_secs(3);
 
 static CACHE: OnceLock<OpenFiles> = OnceLock::new();
 
-pub struct OpenFiles(Vec<Mutex<Option<Entry>>>);
+pub struct OpenFiles {
+    slots: Vec<Mutex<Option<Entry>>>,
+    is_enabled: AtomicBool,
+}
 
 struct Entry {
     path: PathBuf,
@@ -30,29 +34,36 @@ struct Entry {
 impl OpenFiles {
     /// Until this is called, no file is kept open. A process that [forks](crate::sys::fork) must not call it.
     pub fn of_this_process() -> &'static Self {
-        CACHE.get_or_init(|| Self::with_slots(Self::capacity()))
+        let limit = || getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX);
+        CACHE.get_or_init(|| Self::with_slots(Self::capacity_under(limit())))
     }
 
-    pub fn capacity() -> u64 {
-        let limit = getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX);
+    pub fn capacity_under(limit: u64) -> u64 {
         (limit.saturating_sub(SCARCE_FILES) / FILES_PER_SLOT).clamp(1, MAX_SLOTS)
     }
 
+    /// While it is disabled it holds no file.
+    pub fn set_enabled(&self, is_enabled: bool) {
+        if self.is_enabled.swap(is_enabled, Ordering::Relaxed) && !is_enabled {
+            self.close_unused(Duration::MAX);
+        }
+    }
+
     pub fn close_unused(&self, now: Duration) {
-        for slot in &self.0 {
+        for slot in &self.slots {
             // It is closed after the lock has been released.
             let _unused = lock(slot).take_if(|entry| now > entry.used_at + MAX_UNUSED_TIME);
         }
     }
 
     fn with_slots(count: u64) -> Self {
-        Self((0..count).map(|_| Mutex::default()).collect())
+        Self { slots: (0..count).map(|_| Mutex::default()).collect(), is_enabled: true.into() }
     }
 
     /// A file leaves its slot while it is read, so no thread waits for another's reading.
     fn read(&self, path: &Path) -> io::Result<String> {
         let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(path.as_os_str());
-        let slot = &self.0[hash as usize % self.0.len()];
+        let slot = &self.slots[hash as usize % self.slots.len()];
         let kept = lock(slot).take_if(|entry| entry.path.as_os_str() == path.as_os_str());
         // A removed cgroup's files can't be read, and a new one may have its name.
         let (text, entry) = match kept.and_then(|entry| Some((read_whole(&entry.file).ok()?, entry))) {
@@ -69,7 +80,8 @@ impl OpenFiles {
 
 /// For a file of figures, which the kernel writes afresh and in one piece at each reading. A list of processes is not one.
 pub(super) fn read(path: &Path) -> io::Result<String> {
-    CACHE.get().map_or_else(|| read_whole(&File::open(path)?), |cache| cache.read(path))
+    let cache = CACHE.get().filter(|cache| cache.is_enabled.load(Ordering::Relaxed));
+    cache.map_or_else(|| read_whole(&File::open(path)?), |cache| cache.read(path))
 }
 
 fn read_whole(file: &File) -> io::Result<String> {
@@ -104,7 +116,7 @@ mod tests {
 
         let is_open_at = |time| {
             files.close_unused(time);
-            lock(&files.0[0]).is_some()
+            lock(&files.slots[0]).is_some()
         };
         assert!(is_open_at(Duration::ZERO) && !is_open_at(crate::now() + 2 * MAX_UNUSED_TIME));
     }

@@ -50,8 +50,7 @@ impl MemoryStatus {
 
 pub(super) struct MemorySharing {
     controller: MemoryController,
-    /// None is needed where no tenant can pass its grant.
-    oom_victim: Option<OomVictim>,
+    oom_victim: OomVictim,
     workers_on_machine: u64,
     last_round: Instant,
     due: Instant,
@@ -64,14 +63,18 @@ pub(super) struct LastSample {
     used: u64,
     cache_counted_at: Option<Instant>,
     cached: u64,
+    shared: u64,
 }
 
 impl MemorySharing {
     pub fn new(root: &OwnedCgroup, workers_on_machine: usize) -> std::io::Result<Self> {
         let (now, workers_on_machine) = (Instant::now(), workers_on_machine as u64);
         Ok(Self {
-            controller: MemoryController::default(),
-            oom_victim: (!root.grant_can_refuse()).then(OomVictim::start).transpose()?,
+            controller: match root.grant_can_refuse() {
+                true => MemoryController::with_credit(OomVictim::lead()),
+                false => MemoryController::default(),
+            },
+            oom_victim: OomVictim::start()?,
             workers_on_machine,
             last_round: now,
             due: now,
@@ -101,6 +104,11 @@ impl MemorySharing {
         *status.starved.lock().expect("nothing panics while holding it") =
             decision.starved.map(|id| (id, Arc::downgrade(&tenants[&id].cgroup)));
         status.unassigned.store(decision.unassigned, Relaxed);
+        self.oom_victim.set(decision.oom_victim.map(|id| &tenants[&id].cgroup));
+        let is_backed = self.oom_victim.is_known_to_kernel();
+        let credit_of = |id| if is_backed { decision.credit_of(id) } else { 0 };
+        // Credit rises before a grant falls, and falls after a grant has risen.
+        tenants.iter().for_each(|(&id, it)| it.cgroup.set_credit(credit_of(id).max(it.cgroup.credit())));
         for &(id, grant) in &decision.grants {
             let tenant = tenants.get_mut(&id).expect("it was sampled");
             if tenant.cgroup.grant_memory(grant).is_err() {
@@ -109,13 +117,12 @@ impl MemorySharing {
                 break;
             }
         }
-        if let Some(victim) = &mut self.oom_victim {
-            victim.set(decision.oom_victim.map(|id| &tenants[&id].cgroup));
-        }
         for (&id, Tenant { cgroup, memory, .. }) in tenants.iter() {
+            cgroup.set_credit(credit_of(id));
             complain(cgroup.limit_overshoot(decision.hard_limit_of(id, cgroup.grant())));
             let overshoot = memory.used.saturating_sub(cgroup.grant());
-            complain(cgroup.freeze_for_memory(decision.must_freeze(id, overshoot)));
+            let must_freeze = decision.must_freeze(id, overshoot) || cgroup.is_using_credit(memory.used);
+            complain(cgroup.freeze_for_memory(must_freeze));
         }
         for tenant in tenants.values().filter(|tenant| !tenant.is_active(now)) {
             let slack = tenant.cgroup.grant().saturating_sub(tenant.memory.used);
@@ -138,9 +145,10 @@ fn sample(id: TenantId, tenant: &mut Tenant, total: u64, now: Instant) -> Memory
         }
         // They are part of what is available, so they must not count twice.
         if used <= total / LARGE_TENANT_DIVISOR {
-            last.cached = 0;
+            (last.cached, last.shared) = (0, 0);
         } else if is_older(last.cache_counted_at, CACHE_SAMPLE_INTERVAL) {
             (last.cache_counted_at, last.cached) = (Some(now), tenant.cgroup.cached_file_bytes());
+            last.shared = tenant.cgroup.shared_bytes();
         }
         (last.taken_at, last.used) = (Some(now), used);
     }
@@ -150,6 +158,7 @@ fn sample(id: TenantId, tenant: &mut Tenant, total: u64, now: Instant) -> Memory
         concurrency_limit: cgroup.concurrency_limit.load(Relaxed),
         // The kernel has dropped what it could before it made a process wait.
         held: memory.used.saturating_sub(if is_waiting { 0 } else { memory.cached }),
+        shared: memory.shared,
         grant: cgroup.grant(),
         sandboxes: cgroup.sandboxes(),
         is_active: tenant.is_active(now),

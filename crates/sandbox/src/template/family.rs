@@ -129,6 +129,10 @@ impl Family {
     fn enforce_memory_limit(&self) {
         let room = self.room_for_clones.load(Relaxed);
         let limit = 2 * self.template_limit(room) + self.clones.load(Relaxed) * self.memory_bytes;
+        // The room for `/tmp` is not for sockets. Without root every member has it from the start.
+        if self.cgroups.family.socket_bytes() > limit {
+            return self.init.kill();
+        }
         match self.cgroups.family.shrink_to(limit + self.cgroups.family.room_for_tmp()) {
             Ok(true) => {}
             Ok(false) => self.init.kill(),

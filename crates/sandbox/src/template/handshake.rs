@@ -47,6 +47,7 @@ pub(super) struct Checked {
     pub membership: Membership,
     /// The runtime's process.
     pub pidfd: OwnedFd,
+    pub pid: u32,
     pub channel: UnixStream,
     pub output: BlockingStream,
     pub cgroup: Arc<OwnedCgroup>,
@@ -81,12 +82,16 @@ pub(super) async fn make_clone(
     message::send_bytes(&channel, &[0], &files.iter().map(AsFd::as_fd).collect::<Vec<_>>())
         .context("the clone's init has ended")?;
     drop(files);
-    let [pidfd, tmp] = check(&channel, &init, &cgroup).await?;
-    Ok((Checked { init, membership, pidfd, channel, output, cgroup }, tmp))
+    let (pid, [pidfd, tmp]) = check(&channel, &init, &cgroup).await?;
+    Ok((Checked { init, membership, pidfd, pid, channel, output, cgroup }, tmp))
 }
 
-/// Returns the clone's pidfd and its `/tmp`.
-async fn check(channel: &UnixStream, init: &Init, cgroup: &Arc<OwnedCgroup>) -> anyhow::Result<[OwnedFd; 2]> {
+/// Returns the clone's pid, its pidfd and its `/tmp`.
+async fn check(
+    channel: &UnixStream,
+    init: &Init,
+    cgroup: &Arc<OwnedCgroup>,
+) -> anyhow::Result<(u32, [OwnedFd; 2])> {
     let [clone, tmp]: [OwnedFd; 2] =
         receipt(channel).await?.try_into().ok().context("the clone's init did not name the clone")?;
     let entered = timeout(ENTRY_TIMEOUT, receipt(channel)).await;
@@ -95,11 +100,9 @@ async fn check(channel: &UnixStream, init: &Init, cgroup: &Arc<OwnedCgroup>) -> 
     let is_alone = move || {
         let [init, clone] = [sys::pid_of(pidfds[0])?, sys::pid_of(pidfds[1])?];
         // A fork between two of the moves would be in only some of the hierarchies.
-        cgroup.holds_only(&[init, clone])
+        cgroup.holds_only(&[init, clone]).map(|is_alone| (clone, is_alone))
     };
-    ensure!(
-        tokio::task::spawn_blocking(is_alone).await??,
-        BuildError::failed_check("it is not alone in its own cgroups")
-    );
-    Ok([clone, tmp])
+    let (pid, is_alone) = tokio::task::spawn_blocking(is_alone).await??;
+    ensure!(is_alone, BuildError::failed_check("it is not alone in its own cgroups"));
+    Ok((pid, [clone, tmp]))
 }

@@ -257,7 +257,7 @@ impl Template {
             sandbox.set_restore_duration(linux::now() - began);
         }
         if self.0.mode != Mode::BeforeImport {
-            sandbox.set_recorder(self.0.working_set.recorder(clone.pidfd));
+            sandbox.set_recorder(self.0.working_set.recorder(clone.pid, clone.cgroup));
         }
         spawn_local(self.0.clone().add_spare());
         Ok(sandbox)

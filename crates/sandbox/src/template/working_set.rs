@@ -8,14 +8,13 @@
 use std::fs::File;
 use std::io::{self, Read};
 use std::ops::Range;
-use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use linux::sys;
+use linux::cgroup::OwnedCgroup;
 use tokio::sync::oneshot;
 
 /// How long after its first invoke began a clone is examined. Waiting for the answer would leave the first second of
@@ -47,7 +46,9 @@ pub(super) struct WorkingSet {
 /// Belongs to a clone that has not been invoked yet.
 pub(crate) struct Recorder {
     working_set: Arc<WorkingSet>,
-    pidfd: OwnedFd,
+    /// A pidfd would take one of the worker's open files for each such clone.
+    pid: u32,
+    cgroup: Arc<OwnedCgroup>,
 }
 
 impl WorkingSet {
@@ -56,8 +57,8 @@ impl WorkingSet {
         Arc::new(Self { max_bytes, first_invokes: 0.into(), ranges: Mutex::default() })
     }
 
-    pub fn recorder(self: &Arc<Self>, pidfd: OwnedFd) -> Recorder {
-        Recorder { working_set: self.clone(), pidfd }
+    pub fn recorder(self: &Arc<Self>, pid: u32, cgroup: Arc<OwnedCgroup>) -> Recorder {
+        Recorder { working_set: self.clone(), pid, cgroup }
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
@@ -90,11 +91,13 @@ impl Recorder {
     }
 
     fn record(&self) -> io::Result<()> {
-        let pid = sys::pid_of(self.pidfd.as_raw_fd())?;
+        let pid = self.pid;
         let maps = File::open(format!("/proc/{pid}/maps"))?;
         let pagemap = File::open(format!("/proc/{pid}/pagemap"))?;
-        // If the clone is still alive, its pid had not been given to another process when the files were opened.
-        sys::pid_of(self.pidfd.as_raw_fd())?;
+        // If the files are a stranger's, who was given the clone's pid, then that process has ended or is not here.
+        if !self.cgroup.holds(pid) {
+            return Err(io::ErrorKind::NotFound.into());
+        }
 
         let page_bytes = rustix::param::page_size() as u64;
         let mut text = Vec::new();

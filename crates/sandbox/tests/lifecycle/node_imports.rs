@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::fs;
 
-use model::{Outcome, Version};
+use model::{Outcome, Secret, Version};
 use sandbox::{Folders, Sandbox, StartError};
 use serde_json::{Value, json};
 
@@ -27,6 +27,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
     crate::trials![in_every_version:
         node_imports_behave_in_clones_as_in_fresh_processes,
         an_exact_template_compiles_the_packages_that_its_clones_will_load,
+        a_clone_has_the_young_generation_that_its_import_grew,
     ]
 }
 
@@ -53,9 +54,33 @@ async fn an_exact_template_compiles_the_packages_that_its_clones_will_load(bench
     assert_eq!(compiles, false);
 }
 
+async fn a_clone_has_the_young_generation_that_its_import_grew(bench: &Bench) {
+    let source = "const v8 = require('v8'), kept = [];
+        const young = () => v8.getHeapSpaceStatistics().find((space) => space.space_name === 'new_space');
+        while (young().space_used_size + young().space_available_size < 3e6) kept.push(Array(1000));
+        exports.handler = async () => {
+            const profiler = new v8.GCProfiler();
+            profiler.start();
+            for (let count = 0; count < 250; count++) kept.push(Array(1000));
+            return [profiler.stop().statistics, require('vm').runInNewContext('typeof gc')];
+        }";
+    for (options, gc) in [("", "undefined"), ("--expose-gc", "function")] {
+        let (mut version, code) = bench.deploy("app.js", source);
+        version.environment = serde_json::from_value(json!({"NODE_OPTIONS": options})).unwrap();
+        let folders = Folders { code: &code, layers: None };
+        let template = bench.machine.build_template(&version, folders, bench.sink(), drop).await.unwrap();
+        assert_eq!(template.shared_import().expect("it is an exact template").ended_by, None);
+
+        let seen = result(&invoke(&mut bench.clone_of(&template).await, json!({})).await);
+
+        assert_eq!(seen, json!([[], gc]));
+    }
+}
+
 struct Case {
     name: &'static str,
     forks: Option<&'static str>,
+    options: Option<&'static str>,
     /// Names and contents. The first is the handler's.
     files: Vec<(&'static str, &'static str)>,
 }
@@ -66,7 +91,8 @@ impl Case {
         let mut head = parts.next().unwrap().lines();
         Self {
             name: head.next().unwrap(),
-            forks: head.find_map(|line| line.strip_prefix("forks: ")),
+            forks: head.clone().find_map(|line| line.strip_prefix("forks: ")),
+            options: head.find_map(|line| line.strip_prefix("options: ")),
             files: parts.map(|part| part.split_once('\n').unwrap_or((part, ""))).collect(),
         }
     }
@@ -110,7 +136,9 @@ impl Case {
         let (name, source) = self.files[0];
         let is_es_module = name.ends_with(".mjs") || source.starts_with("import ");
         let export = if is_es_module { "export const handler" } else { "exports.handler" };
-        let (version, code) = bench.deploy(name, &format!("{PROLOGUE}{source}\n;{export} = {HANDLER}"));
+        let (mut version, code) = bench.deploy(name, &format!("{PROLOGUE}{source}\n;{export} = {HANDLER}"));
+        let options = self.options.map(|flags| ("NODE_OPTIONS".into(), Secret(flags.into())));
+        std::sync::Arc::make_mut(&mut version.environment).extend(options);
         for (name, text) in &self.files[1..] {
             let path = code.join(name);
             fs::create_dir_all(path.parent().unwrap()).unwrap();

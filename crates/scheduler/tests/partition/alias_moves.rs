@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lease::tuning::MIN_SHIFTED_RUNS;
 use model::*;
-use protocol::{AliasMove, MAX_SHIFT_DELAY, SHIFT_TIME};
+use protocol::{AliasMove, Denial, MAX_SHIFT_DELAY, SHIFT_TIME};
 
 use crate::rig::Rig;
 
@@ -90,4 +90,27 @@ fn a_canary_that_is_promoted_keeps_the_traffic_that_it_had() {
 
     // Five of the ten seeds chose the canary.
     assert_eq!(large.commit("moved").tenths_to_new(), 5);
+}
+
+#[test]
+fn a_shift_orders_the_missing_sandboxes_ahead_of_its_runs_and_no_more() {
+    let Move { mut rig, new, question } = Move::with_runs(MIN_SHIFTED_RUNS).commit("moved");
+    let wanted = rig.seats_of(question.from[0].unwrap());
+    // No spare is ordered until the new version's template has been built.
+    rig.wait(SHIFT_TIME / 4);
+    assert_eq!((rig.templates_of(new), rig.seats_of(new)), (1, 0));
+
+    for _half in 0..2 {
+        for _ in 0..MIN_SHIFTED_RUNS / 2 {
+            let acquire = |rig: &mut Rig| rig.acquire_as(new, Some(Qualifier::Alias("live".into())), 0);
+            let mut grant = acquire(&mut rig);
+            // A caller asks again once the hosts have heard of the pool's higher level.
+            if matches!(grant, Err(Denial::NotNow)) {
+                rig.wait(SHIFT_TIME / 20);
+                grant = acquire(&mut rig);
+            }
+            rig.present(grant.unwrap());
+        }
+        assert_eq!(rig.seats_of(new), wanted);
+    }
 }

@@ -69,6 +69,22 @@ fn the_last_few_spares_start_one_at_a_time_unless_they_are_provisioned() {
 }
 
 #[test]
+fn the_spares_for_an_alias_move_get_half_of_the_permits_and_a_ramps_get_fewer() {
+    for (runs, at_once) in [(0, 4), (50, 1)] {
+        let (mut rig, checkout) = (Rig::with_permits(8), version(1, 1));
+        (0..runs).for_each(|seat| _ = rig.run(seat, &checkout, MB));
+        for seat in 100..150 {
+            rig.prewarm(seat, &checkout, false);
+            rig.end_start(0, Ok(MB));
+        }
+
+        (150..156).for_each(|seat| rig.prewarm(seat, &checkout, false));
+
+        assert_eq!(rig.starts.len(), at_once);
+    }
+}
+
+#[test]
 fn a_start_that_an_invoke_waits_for_goes_before_a_prewarm() {
     let mut rig = Rig::new();
     (0..10).for_each(|seat| rig.prewarm(seat, &version(1, 1), false));

@@ -114,9 +114,9 @@ pub trait Backend: 'static {
     /// sandboxes' figures, if they were just measured. It tells their memory from the caches that dead ones have left.
     fn memory(&self, payload_bytes: u64, accounted: Option<u64>) -> Option<MemoryReading>;
 
-    /// How many sandboxes it has open files for, if those are fewer than its seats.
-    fn max_sandboxes(&self) -> Option<u64> {
-        None
+    /// As many as it has open files for.
+    fn max_seats_per_host(&self) -> u16 {
+        u16::MAX
     }
 
     /// What one tenant must give up, while the machine is short of pids.

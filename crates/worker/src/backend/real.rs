@@ -34,7 +34,7 @@ const START_BYTES: u64 = 16 << 20;
 const MAX_START_ROOM: u64 = 128 << 20;
 
 pub struct Real {
-    max_sandboxes: Option<u64>,
+    seats_per_host: u16,
     machine: Machine,
     runtimes: Rc<Runtimes>,
     code: Rc<Cache<Arc<Relay>>>,
@@ -76,6 +76,7 @@ impl Real {
         tokio::task::spawn_local(keep_spares(machine.clone()));
         code::start_threads();
         let budget = Budget::of(config);
+        budget.optional.apply();
         let frontends = Arc::new(Mutex::new(config.topology.addresses(Role::Frontend).into_iter().collect()));
         api_relay::start(&machine, identity.clone(), frontends.clone(), budget.api_connections)?;
         let cores = std::thread::available_parallelism()?.get() / config.workers_on_machine();
@@ -85,7 +86,7 @@ impl Real {
         tokio::spawn(store.clone().keep_probing());
         let relay = Relay::new(store.clone(), identity.clone(), config, cache_root.clone());
         Ok(Self {
-            max_sandboxes: budget.sandboxes,
+            seats_per_host: budget.seats_per_host,
             runtimes: Runtimes::open(config, machine.clone(), relay.clone())?,
             store,
             code: Cache::open(cache_root, cache_limit, machine.memory().total, cores, relay.clone())?,
@@ -130,6 +131,15 @@ impl Real {
         let registration = logs.register(owner.log, &owner.function_name);
         LogWriter::new(version, cause, move |entry| {
             let _held = &registration;
+            logs.push(owner.log, &owner.function_name, entry);
+        })
+    }
+
+    /// A template outlives its function's traffic, so it keeps the function registered only until its own lines are stored.
+    fn log_for_template(&self, version: &Arc<Version>, cause: Option<RequestId>) -> LogWriter {
+        let (logs, owner) = (self.logs.clone(), version.clone());
+        LogWriter::new(version, cause, move |entry| {
+            let _held = logs.register(owner.log, &owner.function_name);
             logs.push(owner.log, &owner.function_name, entry);
         })
     }
@@ -239,8 +249,11 @@ impl Backend for Real {
         let _run = code.note_run();
         let permit =
             self.templates.take(version.tenant, version.snap_start).ok_or(StartError::TooManyTemplates)?;
+        // Only a SnapStart template's init is logged.
+        let _held = version.snap_start.then(|| self.logs.register(version.log, &version.function_name));
         let build = async |as_if: &Version| {
-            self.machine.build_template(as_if, code.folders(), self.log_for(version, cause), &on_init).await
+            let log = self.log_for_template(version, cause);
+            self.machine.build_template(as_if, code.folders(), log, &on_init).await
         };
         let (mut built, mut obstacles) = (build(version).await, None);
         if let Err(TemplateError::NotCloneable(reason)) = &built
@@ -376,8 +389,8 @@ impl Backend for Real {
         self.machine.pid_reclaim()
     }
 
-    fn max_sandboxes(&self) -> Option<u64> {
-        self.max_sandboxes
+    fn max_seats_per_host(&self) -> u16 {
+        self.seats_per_host
     }
 
     fn machine_memory(&self) -> Option<MemoryReading> {

@@ -112,7 +112,7 @@ impl Sale<'_> {
         self.report("resident_sandboxes", resident);
         if lab.options.sale.is_plain() {
             let used = lab.record().entries().filter(|entry| entry.was_cold()).count();
-            self.report("unused_sandboxes", resident - used as f64);
+            self.report("unused_sandboxes", lab.cluster.sandboxes_started().await? - used as f64);
         }
         Ok(())
     }

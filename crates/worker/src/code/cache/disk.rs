@@ -15,8 +15,10 @@ use super::{Cache, Name, Recalled, Source};
 
 /// And never more than the cache, so that one tenant's runs leave room for all others' shares.
 const TENANT_PART: DynamicThreshold = DynamicThreshold::ratio(3, 2);
-/// Recalled code that no run has should be gone by then, even on a busy worker.
+/// The idle sandboxes of recalled code should be gone by then, even on a busy worker.
 const LEAVES_WITHIN: Duration = Duration::from_secs(3);
+/// Very many files take a slow disk many seconds to remove or to unpack. One that takes this long has probably hung.
+pub(super) const MAX_WAIT_FOR_FILES: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Bytes on the disk, as one tenant sees them.
@@ -42,7 +44,12 @@ impl Recalled {
     }
 
     fn is_leaving(&self) -> bool {
-        self.is_on_disk() && self.runs.strong_count() <= 1 && self.since.elapsed() < LEAVES_WITHIN
+        self.is_on_disk()
+            && match self.runs.strong_count() {
+                0 => self.since.elapsed() < MAX_WAIT_FOR_FILES,
+                1 => self.since.elapsed() < LEAVES_WITHIN,
+                _ => false,
+            }
     }
 }
 
@@ -69,13 +76,14 @@ impl<S: Source> Cache<S> {
         Err(NoRoom::Yet { bytes })
     }
 
-    /// Returns when it has reserved `bytes`, or when all that was leaving has gone or has turned out to stay.
-    pub(super) async fn wait_for_disk(&self, name: Name, bytes: u64) {
+    /// Returns true when it has reserved `bytes`, or false when all that was leaving has gone or has turned out to stay.
+    pub(super) async fn wait_for_disk(&self, name: Name, bytes: u64) -> bool {
         let began = Instant::now();
         let is_awaited = |recalled: &Recalled| recalled.since <= began && recalled.is_leaving();
         loop {
-            if self.take_disk(name, bytes).is_ok() || !self.recalled.borrow().iter().any(is_awaited) {
-                return;
+            let is_reserved = self.take_disk(name, bytes).is_ok();
+            if is_reserved || !self.recalled.borrow().iter().any(is_awaited) {
+                return is_reserved;
             }
             self.needs_disk.notify_waiters();
             sleep(POLL_INTERVAL).await;

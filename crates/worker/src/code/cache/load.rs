@@ -14,13 +14,14 @@ use blobs::encrypted::{CHUNK_BYTES, EncryptedBlob};
 use model::{Code, ContainerImage, TenantId};
 use package::{Chunks, Package};
 use protocol::Refusal;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
+use super::disk::MAX_WAIT_FOR_FILES;
 use super::room::NoRoom;
 use super::{Cache, IO_POOL, Name, Source, State, Unpacked, remove_later};
 
 /// A load may wait several times: for its zip, for its files, and whenever other loads have taken the room first.
-const WAIT_FOR_DISK: Duration = Duration::from_secs(5);
+const MAX_WAIT_IN_VAIN: Duration = Duration::from_secs(5);
 const MAX_UNPURGED_ZIP_BYTES: u64 = 8 << 20;
 
 impl<S: Source> Cache<S> {
@@ -32,12 +33,21 @@ impl<S: Source> Cache<S> {
     ) -> Result<Rc<Unpacked>, Refusal> {
         let name = Name::new(tenant, EncryptedBlob::of(code));
         let mut loaded = self.try_load(name, code, image.as_ref()).await;
-        let give_up_at = Instant::now() + WAIT_FOR_DISK;
-        while let Err(Some(&NoRoom::Yet { bytes })) = loaded.as_ref().map_err(Error::downcast_ref)
+        let (mut waited_in_vain, give_up_at) = (Duration::ZERO, Instant::now() + MAX_WAIT_FOR_FILES);
+        while let Err(Some(no_room)) = loaded.as_ref().map_err(Error::downcast_ref)
             && Instant::now() < give_up_at
+            && waited_in_vain < MAX_WAIT_IN_VAIN
         {
+            let began = Instant::now();
             // It has left the loading room meanwhile, which others need.
-            self.wait_for_disk(name, bytes).await;
+            let has_progressed = match *no_room {
+                NoRoom::Yet { bytes } => self.wait_for_disk(name, bytes).await,
+                NoRoom::Behind(other) => timeout_at(give_up_at, self.wait_for_load(other)).await.is_ok(),
+                _ => break,
+            };
+            if !has_progressed {
+                waited_in_vain += began.elapsed();
+            }
             loaded = self.try_load(name, code, image.as_ref()).await;
         }
         if code.zip_bytes > MAX_UNPURGED_ZIP_BYTES {

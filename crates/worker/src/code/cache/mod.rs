@@ -116,6 +116,8 @@ struct Entry {
     state: State,
     /// What it takes of the cache.
     bytes: u64,
+    /// What it would take if its files were empty. On a small worker that can be more than any zip's bytes.
+    charge_for_files: u64,
     /// What it may have written. That is more while only its zip has been admitted.
     disk_bytes: u64,
     /// Whatever has yet to remove some of its files holds a clone.
@@ -128,6 +130,7 @@ impl Entry {
         Self {
             state: State::Zipped,
             bytes,
+            charge_for_files: 0,
             disk_bytes: bytes,
             files: Arc::default(),
             last_used: Instant::now(),

@@ -8,7 +8,7 @@ use hex::FromHex;
 use model::TenantId;
 
 /// Two tenants never share one, even for the same bytes: they would share its pages in memory.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Name {
     pub tenant: TenantId,
     parcel: [u8; 32],

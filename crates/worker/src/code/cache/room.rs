@@ -32,6 +32,8 @@ pub enum NoRoom {
     Inodes(u64),
     #[error("evicted code has yet to leave the disk")]
     Yet { bytes: u64 },
+    #[error("the tenant's other code has yet to be unpacked")]
+    Behind(Name),
 }
 
 /// One tenant's bytes.
@@ -71,11 +73,32 @@ impl<S: Source> Cache<S> {
         let (for_disk, for_memory) = (self.charge(bytes, inodes), self.charge_for_memory(inodes));
         // Many files take seconds to remove, and a tenant's next load should seldom wait for that.
         let (charge, on_disk) = (for_disk.max(for_memory), for_disk.max(for_memory / 2));
+        self.change(name, |entry| entry.charge_for_files = self.charge(0, inodes).max(for_memory));
         self.reserve_bytes(name, charge, on_disk).map_err(|refusal| match refusal {
             // A larger cache would not help, since the charge grows with it.
-            NoRoom::Cache | NoRoom::Disk if charge > bytes => NoRoom::Inodes(inodes),
+            NoRoom::Cache | NoRoom::Disk if charge > bytes => {
+                self.admitted_load_of(name.tenant).map_or(NoRoom::Inodes(inodes), NoRoom::Behind)
+            }
             refusal => refusal,
         })
+    }
+
+    /// One that has its room, and so waits for no other. Once it has ended, its code can be evicted.
+    fn admitted_load_of(&self, tenant: TenantId) -> Option<Name> {
+        let is_admitted = |entry: &Entry| entry.bytes > 0 && matches!(entry.state, State::Loading(_));
+        self.entries
+            .borrow()
+            .iter()
+            .find(|(name, it)| name.tenant == tenant && is_admitted(it))
+            .map(|it| *it.0)
+    }
+
+    pub(super) async fn wait_for_load(&self, name: Name) {
+        let load = match self.entries.borrow().get(&name) {
+            Some(Entry { state: State::Loading(load), .. }) => load.clone(),
+            _ => return,
+        };
+        _ = load.await;
     }
 
     fn reserve_bytes(&self, name: Name, bytes: u64, on_disk: u64) -> Result<(), NoRoom> {

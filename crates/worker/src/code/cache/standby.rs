@@ -12,12 +12,16 @@ use model::limits::UNZIPPED_BYTES;
 
 use super::{Cache, Source, State};
 
-/// What one tenant's may need. It also leaves room for those that are ordered before the owner hears that the cache is full.
-const NEWCOMER_BYTES: u64 = MAX_DEFAULT_STANDBY_VERSIONS as u64 * UNZIPPED_BYTES;
-
 impl<S: Source> Cache<S> {
     pub fn is_short_of_room_for_standby(&self) -> bool {
-        self.is_half_held() && self.share_of_newcomer() < NEWCOMER_BYTES
+        self.is_half_held() && self.share_of_newcomer() < self.need_of_newcomer()
+    }
+
+    /// What one tenant's may need. It also leaves room for those that are ordered before the owner hears that the cache is full.
+    fn need_of_newcomer(&self) -> u64 {
+        let largest =
+            self.entries.borrow().values().map(|it| it.charge_for_files).fold(UNZIPPED_BYTES, u64::max);
+        MAX_DEFAULT_STANDBY_VERSIONS as u64 * largest
     }
 
     /// The max-min fair share of what is left by code that is loading, in use or provisioned.

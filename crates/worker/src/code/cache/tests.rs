@@ -383,6 +383,58 @@ async fn empty_files_leave_inodes_for_a_neighbour_on_a_disk_that_has_few() {
     .await;
 }
 
+/// Each zip of a hundred files counts for 40% of its cache.
+fn start_with_little_memory(worker: &Worker) -> Rc<Cache<Rc<Store>>> {
+    Cache::open(worker.disk.path().into(), 10 * ROOMY, 1 << 20, 1, worker.store.clone()).unwrap()
+}
+
+#[tokio::test]
+async fn loads_of_more_files_than_fit_at_once_take_turns() {
+    with_worker(async |worker| {
+        let cache = start_with_little_memory(&worker);
+        let zips = ["1", "2", "3", "4"].map(|content| worker.store.upload_with_empty_files(content, 1000));
+
+        let loaded = join_all(zips.map(async |zip| cache.get(TENANT, zip).await.map(drop))).await;
+
+        assert_eq!(loaded, [Ok(()); 4]);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_load_waits_for_files_that_are_slow_to_be_removed() {
+    with_worker(async |worker| {
+        let cache = worker.start(1_000_000);
+        let [old, new] = [0, 1].map(|number| worker.store.upload_padded(number, 950_000));
+        let removal = cache.get(TENANT, old).await.unwrap().files.clone();
+        cache.forget_unused();
+        let_time_pass(Duration::from_secs(10)).await;
+
+        let mut load = Box::pin(cache.get(TENANT, new));
+        tokio::select! {
+            biased;
+            () = cache.until_disk_is_needed() => drop(removal),
+            loaded = &mut load => panic!("it did not wait: {loaded:?}"),
+        }
+
+        assert!(load.await.is_ok());
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn standby_templates_of_more_files_than_fit_do_not_evict_one_another() {
+    with_worker(async |worker| {
+        let cache = start_with_little_memory(&worker);
+        let zips = ["1", "2"].map(|content| worker.store.upload_with_empty_files(content, 100));
+        let _templates = join_all(zips.map(|zip| cache.get(TENANT, zip))).await;
+        let_time_pass(IN_USE_FOR).await;
+
+        assert!(cache.is_short_of_room_for_standby());
+    })
+    .await;
+}
+
 #[test]
 fn a_number_of_inodes_that_is_below_the_free_ones_is_no_limit() {
     assert_eq!(fixed_inodes(1000, 1_000_000), 0);
