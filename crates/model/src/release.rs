@@ -17,7 +17,7 @@ impl ProtocolVersion {
     /// That of 0.2.0, the first release that can run beside another.
     pub const FIRST: Self = Self(9);
     /// Raise this once in each release that changes a message, a stored format or a rule.
-    const NEWEST: Self = Self(10);
+    const NEWEST: Self = Self(11);
 }
 
 /// That of a cluster which has recorded none.
@@ -64,8 +64,13 @@ impl Release {
         CURRENT.set(self).expect("the release was not read yet");
     }
 
+    /// Every release so far speaks all earlier versions, so that it opens any earlier cluster. Of a later release, only
+    /// that it speaks its predecessor's is known.
     pub fn oldest_protocol(&self) -> ProtocolVersion {
-        ProtocolVersion(self.protocol.0.saturating_sub(1)).max(ProtocolVersion::FIRST)
+        match self.protocol {
+            later if later > ProtocolVersion::NEWEST => ProtocolVersion(later.0 - 1),
+            _ => ProtocolVersion::FIRST,
+        }
     }
 
     /// Newest first.
@@ -94,7 +99,7 @@ impl fmt::Display for Release {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.oldest_protocol() {
             oldest if oldest < self.protocol => {
-                write!(f, "{} (protocols {oldest} and {})", self.number, self.protocol)
+                write!(f, "{} (protocols {oldest} to {})", self.number, self.protocol)
             }
             _ => write!(f, "{} (protocol {})", self.number, self.protocol),
         }
