@@ -189,6 +189,7 @@ pub fn insert(catalog: &mut Catalog, key: Key, json: &[u8], revision: Revision) 
     match key {
         Key::Tenant(tenant) => {
             Arc::make_mut(catalog.accounts.entry(tenant).or_default()).tenant = decode(json)?;
+            catalog.account_revisions.insert(tenant, revision);
         }
         Key::Function(tenant, name) => {
             let functions = &mut account(catalog, tenant).context("it has no tenant")?.functions;
@@ -239,7 +240,10 @@ pub fn insert(catalog: &mut Catalog, key: Key, json: &[u8], revision: Revision) 
 /// Applies the deletion of one of etcd's records to a catalog.
 pub(crate) fn delete(catalog: &mut Catalog, record: &etcd_client::KeyValue) -> Result<()> {
     match Key::mirrored(key_of(record)?) {
-        Some(Key::Tenant(tenant)) => _ = catalog.accounts.remove(&tenant),
+        Some(Key::Tenant(tenant)) => {
+            catalog.accounts.remove(&tenant);
+            catalog.account_revisions.remove(&tenant);
+        }
         Some(Key::Function(tenant, name)) => {
             account(catalog, tenant).map(|account| account.functions.remove(name));
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use etcd_client::{Event, EventType, KeyValue, WatchOptions};
 use futures::future::select_all;
-use model::{Catalog, Function, NodeConfig, Revision};
+use model::{Catalog, Function, InvokeError, NodeConfig, PartitionId, Revision, TenantId};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 
@@ -23,6 +23,8 @@ const PROBE_EVERY: Duration = Duration::from_millis(200);
 const CATCH_UP_WITHIN: Duration = Duration::from_secs(4);
 /// A front-end starts from its saved catalog only if etcd is still out of reach after this long.
 const RESUME_AFTER: Duration = Duration::from_secs(5);
+/// An owner that has not shown a snapshot to be current by then may be gone, so etcd is asked as well.
+const OWNERS_HEAD_START: Duration = Duration::from_millis(50);
 const MAX_WAITING: usize = 4096;
 
 /// Each snapshot is etcd as it was at one revision, and later than the one before. While etcd is
@@ -150,6 +152,39 @@ impl Mirror {
             Some(self.subscribe().wait_for(|catalog| catalog.revision >= newest).await.ok()?.clone())
         };
         timeout(CATCH_UP_WITHIN, caught_up).await.ok().flatten().context("etcd is out of reach")
+    }
+
+    /// A snapshot with every change to the tenant's account that was acknowledged before this call. A node needs one before
+    /// it deletes, drops, commits or grants anything by the account's settings.
+    ///
+    /// The proof comes from etcd or from the tenant's owner, so either may be down. `ask_owner` is `Invoker::account_revision`.
+    /// Waits for as long as there is no proof, as when this node is cut off from etcd and has missed a change.
+    pub async fn current_for<F: Future<Output = Result<Revision, InvokeError>>>(
+        &self,
+        tenant: TenantId,
+        ask_owner: impl FnOnce(PartitionId) -> F,
+    ) -> Arc<Catalog> {
+        let by_owner = async {
+            let home = self.catalog().accounts.get(&tenant)?.home();
+            let changed = ask_owner(home).await.ok()?;
+            // A saved catalog has no revision of its own.
+            let has_change = |it: &Arc<Catalog>| {
+                it.revision >= changed || it.account_revisions.get(&tenant) == Some(&changed)
+            };
+            Some(self.subscribe().wait_for(has_change).await.ok()?.clone())
+        };
+        let by_etcd = async {
+            loop {
+                sleep(OWNERS_HEAD_START).await;
+                if let Ok(catalog) = self.catch_up().await {
+                    return catalog;
+                }
+            }
+        };
+        tokio::select! {
+            Some(catalog) = by_owner => catalog,
+            catalog = by_etcd => catalog,
+        }
     }
 }
 

@@ -21,7 +21,8 @@ use std::time::{Duration, Instant};
 
 use lease::{Call, CallEvent, Step, Time};
 use model::{
-    Answer, AuthContext, Authorized, Invocation, InvokeError, NodeConfig, PartitionId, Tally, Target,
+    Answer, AuthContext, Authorized, Invocation, InvokeError, NodeConfig, PartitionId, Revision, Tally,
+    Target, TenantId,
 };
 use owners::{Owners, Query};
 use protocol::Denial;
@@ -174,6 +175,15 @@ impl Invoker {
     ) -> Result<Authorized, InvokeError> {
         ask_owner(partition, |partition| self.owners.authorize(partition, Query { target, pass, seed: 0 }))
             .await
+    }
+
+    /// The owner's word on when an account last changed, for `Mirror::current_for`. Waits in the same way.
+    pub async fn account_revision(
+        &self,
+        partition: PartitionId,
+        tenant: TenantId,
+    ) -> Result<Revision, InvokeError> {
+        ask_owner(partition, |partition| self.owners.account_revision(partition, tenant)).await
     }
 
     /// The owner's word on an event's terms. Waits in the same way.

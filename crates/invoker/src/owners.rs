@@ -11,7 +11,10 @@ use lease::time::PLACEMENT_LINK_SILENCE;
 use lease::tuning::ACQUIRE_WINDOW;
 use lease::{AcquireWindow, Admission, Call, CallEvent, Reach, Warnings};
 use metrics::Histogram;
-use model::{AuthContext, Authorized, Epoch, EventTerms, InvokeError, PartitionId, Role, Target, Topology};
+use model::{
+    AuthContext, Authorized, Epoch, EventTerms, InvokeError, PartitionId, ProtocolVersion, Revision, Role,
+    Target, TenantId, Topology,
+};
 use protocol::*;
 use rustc_hash::FxHashMap;
 use tokio::task::spawn_local;
@@ -27,6 +30,7 @@ const TIMED_ONE_IN: u32 = 16;
 const MIN_POLLED_ACQUIRES_PER_S: u32 = 3000;
 /// When leases take longer than this, a wake-up is little of their time, and polling is not worth its CPU.
 const MAX_POLLED_LEASE_TIME: Duration = Duration::from_millis(1);
+const ACCOUNT_REVISIONS_FROM: ProtocolVersion = ProtocolVersion(11);
 
 /// A placement node's position in the topology.
 type NodeIndex = usize;
@@ -69,6 +73,17 @@ struct Waiting {
     asked: Option<NodeIndex>,
     /// `None` if the asker has gone.
     asker: Option<Waker>,
+}
+
+impl Waiting {
+    /// A node that is too old to know the request is not asked, so the request waits as if there were no owner.
+    fn send_to(&mut self, node: NodeIndex, link: &Sender<Request>) {
+        let is_known =
+            !matches!(self.request, Request::AccountRevision(..)) || link.version() >= ACCOUNT_REVISIONS_FROM;
+        if is_known && self.asked.replace(node) != Some(node) {
+            link.send(&self.request);
+        }
+    }
 }
 
 /// A request's place in its partition's window.
@@ -167,6 +182,19 @@ impl Owners {
         }
     }
 
+    /// Waits in the same way.
+    pub async fn account_revision(
+        &self,
+        partition: PartitionId,
+        tenant: TenantId,
+    ) -> Result<Revision, Denial> {
+        let request = |ticket| Request::AccountRevision(partition, ticket, tenant);
+        match self.ask(partition, request, Duration::MAX).await {
+            Response::AccountRevision(_, revision) => Ok(revision),
+            other => Err(denial(other)),
+        }
+    }
+
     pub fn linked_share(&self) -> f64 {
         self.state.borrow().links.len() as f64 / self.placement_nodes.max(1) as f64
     }
@@ -224,6 +252,7 @@ impl Owners {
                 }
                 Response::Authorized(ticket, _)
                 | Response::Terms(ticket, _)
+                | Response::AccountRevision(ticket, _)
                 | Response::Denied(ticket, _) => _ = state.answer(ticket, node, response),
                 Response::Held(ticket) => state.release_slot(ticket, true),
                 Response::Watched(tenants) => self.tallies.borrow_mut().watch(tenants),
@@ -262,12 +291,11 @@ impl State {
                 asker,
             })
         });
-        let (Request::Acquire(_, acquire) | Request::Authorize(_, acquire) | Request::Terms(_, acquire)) =
-            &self.waiting(ticket).expect("it has just been added").request
-        else {
-            unreachable!("no other request has an answer");
+        let tenant = match &self.waiting(ticket).expect("it has just been added").request {
+            Request::Acquire(_, it) | Request::Authorize(_, it) | Request::Terms(_, it) => it.target.tenant,
+            Request::AccountRevision(_, _, tenant) => *tenant,
+            _ => unreachable!("no other request has an answer"),
         };
-        let tenant = acquire.target.tenant;
         match self.window(partition).admit(tenant, ticket, time_left, wire::now) {
             Admission::Send => self.give_slot(ticket),
             Admission::Wait => {}
@@ -287,8 +315,7 @@ impl State {
         if let Some(&(_, node)) = self.owners.get(&waiting.partition)
             && let Some(link) = self.links.get(&node)
         {
-            link.send(&waiting.request);
-            waiting.asked = Some(node);
+            waiting.send_to(node, link);
         }
     }
 
@@ -312,8 +339,8 @@ impl State {
         self.window(partition).owner_changed();
         let all = self.questions.values_mut().filter_map(Progress::waiting);
         for waiting in all.filter(|waiting| waiting.partition == partition) {
-            if waiting.slot != Slot::Awaited && waiting.asked.replace(node) != Some(node) {
-                self.links[&node].send(&waiting.request);
+            if waiting.slot != Slot::Awaited {
+                waiting.send_to(node, &self.links[&node]);
             }
         }
     }
@@ -338,7 +365,10 @@ impl State {
     /// flood of events would otherwise pass through the window however far behind the owner was.
     fn withdraw(&mut self, ticket: Ticket) -> Option<Response> {
         if let Some(waiting) = self.waiting(ticket)
-            && matches!(waiting.request, Request::Authorize(..) | Request::Terms(..))
+            && matches!(
+                waiting.request,
+                Request::Authorize(..) | Request::Terms(..) | Request::AccountRevision(..)
+            )
             && waiting.asked.is_some()
         {
             waiting.asker = None;

@@ -16,7 +16,9 @@ use std::time::{Duration, Instant};
 
 use futures::future::{Either, select};
 use lease::tuning::MAX_ACQUIRE_DELAY;
-use model::{Answer, AuthContext, Invocation, InvokeError, NodeConfig, PartitionId, Role, Target};
+use model::{
+    Answer, AuthContext, Invocation, InvokeError, NodeConfig, PartitionId, Revision, Role, Target, TenantId,
+};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::spawn_local;
@@ -50,6 +52,7 @@ enum Job {
     Join(Arc<AtomicU64>, mpsc::UnboundedSender<Vec<Finished>>),
     Invoke(Box<Invoke>, oneshot::Sender<Answered>),
     Authorize(Box<(PartitionId, Target, AuthContext)>, oneshot::Sender<Authorized>),
+    AccountRevision(PartitionId, TenantId, oneshot::Sender<Result<Revision, InvokeError>>),
 }
 
 struct Invoke {
@@ -138,6 +141,16 @@ impl SharedInvoker {
             .push((self.thread, Job::Authorize(Box::new((partition, target.clone(), pass.clone())), waiter)));
         authorized.await.expect("a link thread answers every question")
     }
+
+    pub async fn account_revision(
+        &self,
+        partition: PartitionId,
+        tenant: TenantId,
+    ) -> Result<Revision, InvokeError> {
+        let (waiter, revision) = oneshot::channel();
+        self.jobs.push((self.thread, Job::AccountRevision(partition, tenant, waiter)));
+        revision.await.expect("a link thread answers every question")
+    }
 }
 
 /// A job is dropped when its waiter is, as it would be on that thread.
@@ -161,6 +174,12 @@ async fn serve(
                     begun.fetch_add(1, Relaxed);
                     tasks.spawn(invoke.run(invoker, waiter, results.clone()));
                 }
+                Job::AccountRevision(partition, tenant, mut waiter) => drop(spawn_local(async move {
+                    tokio::select! {
+                        revision = invoker.account_revision(partition, tenant) => drop(waiter.send(revision)),
+                        () = waiter.closed() => {}
+                    }
+                })),
                 Job::Authorize(question, mut waiter) => drop(spawn_local(async move {
                     let (partition, target, pass) = *question;
                     tokio::select! {

@@ -122,6 +122,14 @@ impl Placement {
                     };
                 out.push(Effect::Respond(caller, response));
             }
+            Request::AccountRevision(partition, ticket, tenant) => {
+                let owner = self.serving_owner(partition, now).ok_or(Denial::NotNow);
+                let response = match owner.and_then(|owner| owner.account_revision(tenant)) {
+                    Ok(revision) => Response::AccountRevision(ticket, revision),
+                    Err(denial) => Response::Denied(ticket, denial),
+                };
+                out.push(Effect::Respond(caller, response));
+            }
             Request::Unused(partition, unused) => {
                 if let Some((owner, mut context)) = self.owner(partition, now, out) {
                     owner.unused(unused, &mut context);

@@ -16,6 +16,8 @@ pub struct Catalog {
     /// The cluster version, whose rules and formats every node knows.
     pub version: ProtocolVersion,
     pub accounts: OrdMap<TenantId, Arc<Account>>,
+    /// The revision of each account's last change.
+    pub account_revisions: OrdMap<TenantId, Revision>,
     /// By access key ID.
     pub keys: OrdMap<String, Arc<AccessKey>>,
     /// The domains that have been granted. Those of different tenants never overlap.

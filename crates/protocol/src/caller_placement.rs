@@ -29,6 +29,9 @@ pub enum Request {
         second: u64,
         tallies: BTreeMap<String, Tally>,
     },
+    /// At what revision did this account last change? A catalog that has got that far lacks none of its acknowledged changes.
+    /// Since version 11.
+    AccountRevision(PartitionId, Ticket, TenantId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -68,6 +71,7 @@ pub enum Response {
     Watched(Vec<TenantId>),
     /// The acquire waits for a recount or a sandbox, and not for the owner's time, so it leaves the caller's window.
     Held(Ticket),
+    AccountRevision(Ticket, Revision),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -65,6 +65,15 @@ impl Owner {
         Some(if may_wait { for_all } else { self.catalog.revision })
     }
 
+    /// That of the account's last change. Only the tenant's own owner is sure to have it (rule 9).
+    pub fn account_revision(&self, tenant: TenantId) -> Result<Revision, protocol::Denial> {
+        let revision = self.accounts.terms(tenant).and(self.catalog.account_revisions.get(&tenant));
+        revision.copied().ok_or_else(|| match self.catalog.accounts.get(&tenant).map(|it| it.home()) {
+            Some(home) if home != self.partition => protocol::Denial::Moved(home),
+            _ => protocol::Denial::NotNow,
+        })
+    }
+
     pub(super) fn record(&mut self, context: &mut Context) {
         let write = match &self.recorder.in_flight {
             Some((_, sent_at)) if context.now - *sent_at < WRITE_AGAIN_AFTER => return,

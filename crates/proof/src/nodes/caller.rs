@@ -180,7 +180,10 @@ impl World {
                     self.release_slot(node, CallId::of(ticket));
                 }
             }
-            Response::Authorized(..) | Response::Terms(..) | Response::Watched(_) => {}
+            Response::Authorized(..)
+            | Response::Terms(..)
+            | Response::AccountRevision(..)
+            | Response::Watched(_) => {}
             Response::Denied(ticket, denial) => {
                 self.judge.denied(ticket, port.peer);
                 self.answer(node, ticket, asked, CallEvent::Denied(denial));
