@@ -11,7 +11,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     _ = answers::coordinator(&mut Reader(bytes));
     _ = answers::committed(&mut Reader(bytes));
     _ = answers::commit(&mut Reader(bytes));
-    _ = answers::offset(&mut Reader(bytes));
+    _ = answers::offsets(&mut Reader(bytes));
     _ = answers::epoch_end(&mut Reader(bytes));
     _ = answers::fetched(&mut Reader(bytes)).map(check);
 

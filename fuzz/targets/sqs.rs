@@ -1,4 +1,4 @@
-//! A message reaches its event unchanged, and no filter fails on any message but by an error.
+//! A message reaches its event unchanged, and no filter fails on any message.
 #![no_main]
 
 use mappings::Filters;
@@ -14,7 +14,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         // The receipt serves as a tenant's filter.
         if let Ok(filters) = Filters::parse(std::slice::from_ref(&message.receipt_handle)) {
             _ = filters.pass_record(Some(message.body.as_bytes()));
-            _ = filters.pass(message.body.len(), || event);
+            _ = filters.pass_message(&event.to_string(), &message.body);
         }
     }
 });

@@ -10,16 +10,21 @@ import os
 import shlex
 import socket
 import subprocess
+import threading
 import uuid
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
+from http.server import BaseHTTPRequestHandler
+from socketserver import ThreadingTCPServer
 
 import boto3
+import urllib3
 from botocore.config import Config
 from confluent_kafka import Consumer, KafkaError, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient, NewTopic
 
 from .netns import in_network, in_new_network
+from .relay import forward
 from .support import ROOT, eventually, require, run, skip_unless
 
 JARS = ROOT / "target/brokers"
@@ -178,6 +183,35 @@ class Brokers:
                 process.kill()
                 process.wait()
 
+    @contextmanager
+    def topic_with_remote_leader(self):
+        """A topic that a second broker leads, and an event that is set while that reaches Kafka's controller."""
+        is_linked, admin = threading.Event(), self.topic(partitions=1).admin()
+        is_linked.set()
+        with in_network(self.network):
+            forward(
+                listener := socket.create_server(("127.0.0.1", 0)),
+                ("127.0.0.1", 9093),
+                lambda *_: is_linked.wait(),
+            )
+            (self.dir / "second.properties").write_text(f"""
+                process.roles=broker
+                node.id=2
+                log.dirs=second
+                controller.quorum.voters=1@127.0.0.1:{listener.getsockname()[1]}
+                controller.listener.names=CONTROLLER
+                inter.broker.listener.name=PLAIN
+                listeners=PLAIN://{BROKERS}:9110
+                listener.security.protocol.map=PLAIN:PLAINTEXT,CONTROLLER:PLAINTEXT
+            """)
+            process = self.format_and_start("second")
+        try:
+            eventually(lambda: len(admin.list_topics(timeout=30).brokers) == 2, within=180)
+            yield _new_topic([PLAIN], [[2, 1]]), is_linked
+        finally:
+            process.kill()
+            process.wait()
+
     @functools.cached_property
     def sqs(self):
         _until_listening(SQS_URL)
@@ -202,6 +236,48 @@ class Brokers:
             listener = socket.create_server((BROKERS, port))
         with listener:
             yield listener
+
+    @contextmanager
+    def slow_link(self, rate):
+        """Limits what the brokers' machine sends."""
+        require("tc")
+        with in_network(self.network):
+            run(*f"tc qdisc add dev brokers root tbf rate {rate} burst 64k latency 200ms".split())
+        try:
+            yield
+        finally:
+            with in_network(self.network):
+                run(*"tc qdisc del dev brokers root".split())
+
+    @contextmanager
+    def sqs_proxy(self, refusal):
+        """A mapping's settings for a proxy before ElasticMQ. `refusal(operation)` may give a status."""
+
+        class Handler(BaseHTTPRequestHandler):
+            def do_POST(self):
+                body = self.rfile.read(int(self.headers["content-length"]))
+                status, answer = refusal(self.headers["x-amz-target"].split(".")[1]), b"{}"
+                if not status:
+                    passed = urllib3.request(
+                        "POST", SQS_URL, body=body, headers=dict(self.headers), timeout=60
+                    )
+                    status, answer = passed.status, passed.data
+                self.send_response(status)
+                self.send_header("content-length", len(answer))
+                self.end_headers()
+                self.wfile.write(answer)
+
+        Handler.protocol_version = "HTTP/1.1"
+        with in_network(self.network):
+            server = ThreadingTCPServer((BROKERS, 0), Handler)
+        server.daemon_threads = True
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        access = {"Type": "VIRTUAL_HOST", "URI": f"http://{BROKERS}:{server.server_address[1]}"}
+        with server:
+            try:
+                yield {"SourceAccessConfigurations": [access]}
+            finally:
+                server.shutdown()
 
 
 @dataclass

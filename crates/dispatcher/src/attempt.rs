@@ -90,18 +90,19 @@ struct LoggedEvent<'a> {
     attempt: &'a Attempt<'a>,
     terms: Terms,
     pass: &'a AuthContext,
-    is_extended: bool,
+    /// By how long, the last time.
+    extended: Option<Duration>,
 }
 
 impl Delivery for LoggedEvent<'_> {
     type Outcome = End;
 
     fn extend_after(&self) -> Duration {
-        LONG_RUN
+        self.extended.map_or(LONG_RUN, |time| time - STORE_RETRY)
     }
 
     async fn extend(&mut self, time: Duration) {
-        self.is_extended = true;
+        self.extended = Some(time);
         self.attempt.note(|progress| progress.not_before_unix_ms = unix_ms() + time.as_millis() as u64);
     }
 
@@ -114,7 +115,7 @@ impl Delivery for LoggedEvent<'_> {
     }
 
     async fn release(self, error: InvokeError) -> End {
-        if self.is_extended {
+        if self.extended.is_some() {
             self.attempt.note(|progress| progress.not_before_unix_ms = 0);
         }
         not_started(error)
@@ -162,7 +163,7 @@ impl Attempt<'_> {
             ..Invocation::default()
         };
         let run = Run { partition, target, pass: &pass, invocation, timeout: terms.timeout };
-        let delivery = LoggedEvent { attempt: self, terms, pass: &pass, is_extended: false };
+        let delivery = LoggedEvent { attempt: self, terms, pass: &pass, extended: None };
         deliver(&self.processor.services.invoker, run, delivery).await
     }
 

@@ -75,6 +75,10 @@ async fn answer(processor: &ShardProcessor, Inquiry { tenant, action }: Inquiry)
                 of_timers.map(|(status, key)| processor.pollers.status(tenant, key).unwrap_or(status));
             Ok(Reply { triggers: triggers.collect(), ..Reply::default() })
         }
+        Action::TopicEnds(mapping) => {
+            let topic_ends = processor.pollers.topic_ends(tenant, *mapping).await.transpose()?;
+            Ok(Reply { topic_ends, ..Reply::default() })
+        }
         Action::Purge(letters) => change(processor, letters, |ledger, slot| Some(ledger.finish(slot))).await,
     }
 }

@@ -87,7 +87,18 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
     usage::hurry();
     tracing::info!("stopping, once every run has ended and been noted");
     processors.values().for_each(|processor| processor.work_until(Instant::now()));
+    let claimed: Vec<_> = Shard::all().filter(|&shard| claims.stance(shard) != Stance::Away).collect();
+    let stopped_at = Instant::now();
     while !processors.values().all(|processor| processor.is_closed() || processor.is_settled()) {
+        // The claims are kept until the log tells of every run.
+        let shards = claimed.iter().filter(|_| stopped_at.elapsed() < claims::LAPSE);
+        services.bus.announce(&Heartbeat {
+            name: services.config.node.name.clone(),
+            shards: shards.map(|&shard| (shard, None)).collect(),
+            standing_by: true,
+            finishing_lanes: finishing_lanes(&processors),
+            ..Heartbeat::default()
+        });
         ticks.tick().await;
     }
     Ok(())
@@ -104,7 +115,9 @@ fn follow_claims(
         let holds = claims.stance(shard) == Stance::Holding;
         let follows = claims.should_follow(shard, processors.get(&shard).is_some_and(|it| it.is_follower()));
         if holds || follows {
-            processors.entry(shard).or_insert_with(|| ShardProcessor::open(shard, services.clone()));
+            let processor =
+                processors.entry(shard).or_insert_with(|| ShardProcessor::open(shard, services.clone()));
+            processor.pollers.set_lanes_elsewhere(claims.lanes_elsewhere());
         }
         match processors.get(&shard) {
             Some(processor) if holds => processor.hold_until(now + claims::LAPSE),
@@ -113,6 +126,10 @@ fn follow_claims(
             None => {}
         }
     }
+}
+
+fn finishing_lanes(processors: &BTreeMap<Shard, Rc<ShardProcessor>>) -> Vec<(model::MappingLane, u32)> {
+    processors.values().flat_map(|processor| processor.pollers.finishing_lanes()).collect()
 }
 
 fn announce(claims: &mut Claims, processors: &BTreeMap<Shard, Rc<ShardProcessor>>, services: &Services) {
@@ -133,6 +150,7 @@ fn announce(claims: &mut Claims, processors: &BTreeMap<Shard, Rc<ShardProcessor>
         connectivity: connectivity::measure(&services.invoker, services.reaches_etcd.get()),
         standing_by: claims.is_standing_by(),
         whole_replicas: whole.collect(),
+        finishing_lanes: finishing_lanes(processors),
     };
     if !services.bus.announce(&heartbeat) {
         claims.lapse();

@@ -74,11 +74,7 @@ pub fn room(catalog: &Catalog, tenant: TenantId, function: &str) -> Room {
     if account.tenant.is_suspended {
         return Room::Suspended;
     }
-    let shared = || {
-        // A tenth is left over, so that a backlog doesn't turn the tenant's synchronous invokes away.
-        let all = account.unreserved_concurrency();
-        Room::Shared(all - all / 10)
-    };
+    let shared = || Room::Shared(event_source::shared_limit(account));
     let function = account.functions.get(function);
     function.map_or(gone, |function| function.reserved_concurrency.map_or_else(shared, Room::Reserved))
 }

@@ -48,15 +48,15 @@ pub struct ShardProcessor {
 impl ShardProcessor {
     pub fn open(shard: Shard, services: Rc<Services>) -> Rc<Self> {
         let servers = services.replicas.names().len();
+        let schedule = Schedule::new(services.config.settings.events_per_tenant_per_s);
+        let (runs, is_ours) = (schedule.shared_runs.clone(), move |tenant| Shard::of(tenant) == shard);
         let processor = Rc::new(Self {
             shard,
             ledger: RefCell::new(Ledger::new(servers)),
             bodies: Bodies::default(),
             ticker: Ticker::default(),
-            pollers: Pollers::start(services.config.clone(), services.mirror.clone(), move |it| {
-                Shard::of(it) == shard
-            }),
-            schedule: RefCell::new(Schedule::new(services.config.settings.events_per_tenant_per_s)),
+            pollers: Pollers::start(services.config.clone(), services.mirror.clone(), runs, is_ours),
+            schedule: RefCell::new(schedule),
             later: RefCell::default(),
             replicas: RefCell::new(vec![None; servers]),
             works_until: Cell::new(Instant::now()),

@@ -26,7 +26,7 @@ pub struct Bus {
 }
 
 /// A dispatcher's sign of life.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub name: String,
     /// The shards that it holds, each with its large backlogs once it has read the log.
@@ -42,6 +42,9 @@ pub struct Heartbeat {
     /// For each shard that it works on, how many servers have all of the log.
     #[serde(default, with = "Since::<10>")]
     pub whole_replicas: Vec<(Shard, u8)>,
+    /// How many of each lane it is still running, in the shards that it has given up.
+    #[serde(default, with = "Since::<11>")]
+    pub finishing_lanes: Vec<(model::MappingLane, u32)>,
 }
 
 /// How many events a shard holds.
@@ -79,6 +82,8 @@ pub enum Action {
     Purge(Vec<LetterRef>),
     /// How the schedules, rules and mappings with these keys in [`model::Resources`] are doing.
     Triggers(Vec<String>),
+    /// Where the partitions of a Kafka mapping that is about to be made end. Since version 11.
+    TopicEnds(Box<model::Mapping>),
 }
 
 /// A field that is `None` matches every dead letter.
@@ -107,6 +112,9 @@ pub struct Reply {
     pub came_too_late: bool,
     /// In the order in which they were asked for.
     pub triggers: Vec<model::TriggerStatus>,
+    /// `None` if the brokers have not answered yet.
+    #[serde(default, with = "Since::<11>")]
+    pub topic_ends: Option<model::Offsets>,
 }
 
 #[derive(Serialize, Deserialize)]

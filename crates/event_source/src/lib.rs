@@ -4,11 +4,14 @@
 //! [`Delivery`] to [`deliver`]. A source keeps what it has delivered until that is settled, so that a dispatcher may die at
 //! any time.
 
+mod shared_runs;
+
 use std::pin::pin;
 use std::time::Duration;
 
 use invoker::Invoker;
 use model::{Answer, AuthContext, Invocation, InvokeError, PartitionId, Target};
+pub use shared_runs::{RunPermit, SharedRuns, SourceKind, TenantRuns, shared_limit};
 use tokio::time::timeout;
 
 /// Covers the wait for a lease, which is not part of an event's timeout.
@@ -19,10 +22,10 @@ const TIMEOUT_MARGIN: Duration = Duration::from_secs(3);
 pub trait Delivery {
     type Outcome;
 
-    /// How long the run may last before the source must be told that it is still going on.
+    /// How much longer the run may last before the source must be told that it is still going on.
     fn extend_after(&self) -> Duration;
 
-    /// Keeps the events from other dispatchers for this much longer, by when the run must have ended.
+    /// Keeps the events from other dispatchers for this much longer. Only a run with a slow init outlasts that.
     async fn extend(&mut self, time: Duration);
 
     /// The handler has run, or may have. The source acknowledges what succeeded, and retries or dead-letters the rest.
@@ -42,14 +45,63 @@ pub struct Run<'a> {
 }
 
 pub async fn deliver<D: Delivery>(invoker: &Invoker, run: Run<'_>, mut delivery: D) -> D::Outcome {
-    let mut answer =
-        pin!(invoker.invoke_event(run.partition, run.target, run.pass, &run.invocation, run.timeout));
-    let result = match timeout(delivery.extend_after(), &mut answer).await {
-        Ok(result) => result,
-        Err(_) => tokio::join!(answer, delivery.extend(run.timeout + TIMEOUT_MARGIN)).0,
-    };
-    match result {
+    let answer = invoker.invoke_event(run.partition, run.target, run.pass, &run.invocation, run.timeout);
+    match extending(&mut delivery, run.timeout + TIMEOUT_MARGIN, answer).await {
         Ok(answer) => delivery.settle(answer).await,
         Err(error) => delivery.release(error).await,
+    }
+}
+
+/// Keeps the events from other dispatchers until `work` is done, for `time` at a time.
+pub async fn extending<T>(delivery: &mut impl Delivery, time: Duration, work: impl Future<Output = T>) -> T {
+    let mut work = pin!(work);
+    loop {
+        if let Ok(output) = timeout(delivery.extend_after(), &mut work).await {
+            return output;
+        }
+        let mut extension = pin!(delivery.extend(time));
+        tokio::select! {
+            output = &mut work => {
+                extension.await;
+                return output;
+            }
+            () = &mut extension => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::{Instant, sleep};
+
+    use super::*;
+
+    struct HiddenUntil(Instant);
+
+    impl Delivery for HiddenUntil {
+        type Outcome = ();
+
+        fn extend_after(&self) -> Duration {
+            (self.0 - Instant::now()) / 2
+        }
+
+        async fn extend(&mut self, time: Duration) {
+            assert!(Instant::now() < self.0);
+            self.0 = Instant::now() + time;
+        }
+
+        async fn settle(self, _: Answer) {}
+
+        async fn release(self, _: InvokeError) {}
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn events_stay_hidden_through_a_slow_init_and_their_run() {
+        let timeout = Duration::from_secs(20);
+        let mut delivery = HiddenUntil(Instant::now() + timeout);
+
+        extending(&mut delivery, timeout + TIMEOUT_MARGIN, sleep(2 * timeout)).await;
+
+        assert!(Instant::now() < delivery.0);
     }
 }

@@ -21,7 +21,7 @@ pub struct Pending<T> {
     records: VecDeque<(T, usize)>,
     /// A comma follows each record.
     json: BytesMut,
-    held: Held,
+    pub held: Held,
 }
 
 impl<T> Pending<T> {
@@ -80,6 +80,15 @@ impl<T> Pending<T> {
         }
         self.account();
         ids
+    }
+
+    /// Frees all but the first records, and returns the first of those that have gone.
+    pub fn truncate(&mut self, count: usize) -> Option<T> {
+        let (first, _) = self.records.drain(count.min(self.len())..).next()?;
+        self.json = self.json[..self.records.iter().map(|(_, length)| length).sum()].into();
+        self.records.shrink_to_fit();
+        self.account();
+        Some(first)
     }
 
     /// Twice, for the event that is made of them.

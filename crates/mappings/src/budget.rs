@@ -1,6 +1,6 @@
 //! Each tenant's share of a poller thread's time, and of the memory for messages.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
@@ -9,9 +9,10 @@ use anyhow::{Result, ensure};
 use fairness::{Charge, Ledger, ThreadShare};
 use model::TenantId;
 use tokio::sync::Semaphore;
-use tokio::time::sleep;
 
-use crate::tuning::{CPU_BURST, CPU_PERCENT, HELD_BYTES, LOOKUPS_PER_TENANT, MIN_BACKOFF, RECEIVED_BYTES};
+use crate::tuning::{
+    CPU_BURST, CPU_PERCENT, HELD_BYTES, LOOKUPS_PER_TENANT, MAPPING_GUARANTEED_BYTES, RECEIVED_BYTES,
+};
 
 #[derive(Default)]
 pub struct Budgets {
@@ -48,37 +49,63 @@ impl Budget {
         self.cpu.run(task).await;
     }
 
-    pub fn has_room(&self) -> bool {
-        RECEIVED_BYTES.admits(self.bytes.held(self.tenant), self.bytes.total())
-    }
-
-    pub async fn until_room(&self) {
-        while !self.has_room() {
-            sleep(MIN_BACKOFF).await;
-        }
-    }
-
+    /// For a broker's answer.
     pub fn hold(&self) -> Held {
-        Held(self.bytes.charge(self.tenant, 0))
+        self.hold_batch(Rc::default())
+    }
+
+    /// `of_mapping` is the sum over all of one mapping's batches.
+    pub fn hold_batch(&self, of_mapping: Rc<Cell<u64>>) -> Held {
+        Held { charge: self.bytes.charge(self.tenant, 0), of_mapping }
     }
 }
 
 /// Memory that counts against a tenant until this is dropped.
-pub struct Held(Charge<TenantId>);
+pub struct Held {
+    charge: Charge<TenantId>,
+    of_mapping: Rc<Cell<u64>>,
+}
 
 impl Held {
+    /// Whether a batch may take another message.
+    pub fn has_room(&self) -> bool {
+        let (held, total) = self.sums();
+        let is_guaranteed = self.of_mapping.get() - self.charge.amount() < MAPPING_GUARANTEED_BYTES;
+        if is_guaranteed { HELD_BYTES } else { RECEIVED_BYTES }.admits(held, total)
+    }
+
+    /// Whether it may keep messages that are not about to run. Those get at most half of what the tenant may hold.
+    pub fn has_spare_room(&self) -> bool {
+        let (held, total) = self.sums();
+        RECEIVED_BYTES.admits(2 * held, 2 * total)
+    }
+
     /// For what a broker is sending.
     pub fn grow(&mut self, bytes: usize) -> Result<()> {
-        let is_admitted = HELD_BYTES.admits(self.0.ledger().held(self.0.holder()), self.0.ledger().total());
-        ensure!(is_admitted, "the account's mappings hold more messages than their share of memory");
-        self.set(self.0.amount() as usize + bytes);
+        let (held, total) = self.sums();
+        ensure!(HELD_BYTES.admits(held, total), NO_MEMORY);
+        self.set(self.charge.amount() as usize + bytes);
         Ok(())
     }
 
     pub fn set(&mut self, bytes: usize) {
-        self.0.set(bytes as u64);
+        self.of_mapping.update(|sum| sum - self.charge.amount() + bytes as u64);
+        self.charge.set(bytes as u64);
+    }
+
+    /// The tenant's, and all tenants'.
+    fn sums(&self) -> (u64, u64) {
+        (self.charge.ledger().held(self.charge.holder()), self.charge.ledger().total())
     }
 }
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        self.set(0);
+    }
+}
+
+pub const NO_MEMORY: &str = "the account's mappings hold as many messages as their share of memory allows";
 
 #[cfg(test)]
 mod tests {
@@ -92,9 +119,24 @@ mod tests {
 
         while held.grow(1 << 20).is_ok() {}
 
-        assert!(!budgets.of(TenantId(1)).has_room() && other.has_room());
+        assert!(!budgets.of(TenantId(1)).hold().has_room() && other.hold().has_room());
         assert!(other.hold().grow(1 << 20).is_ok());
         drop(held);
-        assert!(greedy.has_room());
+        assert!(greedy.hold().has_room());
+    }
+
+    #[test]
+    fn a_mapping_that_holds_all_it_may_leaves_room_for_a_batch_of_another() {
+        let (budget, of_mapping) = (Budgets::default().of(TenantId(1)), Rc::<Cell<u64>>::default());
+        let one_more = || {
+            let mut held = Some(budget.hold_batch(of_mapping.clone())).filter(Held::has_room)?;
+            held.set(1 << 20);
+            Some(held)
+        };
+
+        let (batches, mut other) = (Vec::from_iter(std::iter::from_fn(one_more)), budget.hold());
+        other.set(12 << 20);
+
+        assert!(batches.len() == 128 && other.has_room() && !other.has_spare_room());
     }
 }

@@ -3,10 +3,15 @@
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::{Map, Value, json};
 
-use crate::tuning::{MAX_FILTER_STEPS, MAX_FILTERED_BYTES};
+use crate::fields::{self, Names};
+use crate::tuning::{MAX_FILTER_DEPTH, MAX_FILTER_STEPS};
 
-/// A message passes if any one matches, or if there are none.
-pub struct Filters(Vec<Pattern>);
+/// A message passes if any one matches, or if there are none. What does not pass is lost for good, so a message also passes
+/// if it can't be read, or if the answer would cost too much.
+pub struct Filters {
+    patterns: Vec<Pattern>,
+    names: Names,
+}
 
 enum Pattern {
     All(Vec<Pattern>),
@@ -34,80 +39,94 @@ impl Filters {
         let parse = |text: &String| {
             let fields = serde_json::from_str(text).map_err(anyhow::Error::from);
             fields
-                .and_then(|fields| Pattern::of_fields(&fields))
+                .and_then(|fields| Pattern::of_fields(&fields, 0))
                 .with_context(|| format!("in the filter {text}"))
         };
-        patterns.iter().map(parse).collect::<Result<_>>().map(Self)
+        let (patterns, mut names) =
+            (patterns.iter().map(parse).collect::<Result<Vec<_>>>()?, Names::default());
+        patterns.iter().for_each(|pattern| pattern.add_names(&mut names));
+        Ok(Self { patterns, names })
     }
 
     /// Any other field would match no Kafka record, and so drop them all.
     pub fn are_on_value_only(&self) -> bool {
-        self.0.iter().all(|pattern| pattern.fields().iter().all(|(name, _)| *name == "value"))
+        self.names.0.keys().all(|name| name == "value")
     }
 
-    /// `bytes` is the length of the message's body. Fails where the answer would cost too much, so that the message is kept.
-    pub fn pass(&self, bytes: usize, message: impl FnOnce() -> Value) -> Result<bool> {
-        self.pass_or(bytes, message, |_, _| false)
-    }
-
-    /// As on Lambda, a filter for JSON lets a Kafka record of text pass, and the other way round. What is not UTF-8 passes any.
-    pub fn pass_record(&self, value: Option<&[u8]>) -> Result<bool> {
-        let Some(value) = value else { return self.pass(0, || json!({})) };
-        if self.0.is_empty() {
-            return Ok(true);
-        }
-        let Ok(text) = str::from_utf8(value) else { return Ok(true) };
-        let is_other_format = |pattern: &Pattern, record: &Value| {
-            pattern
-                .fields()
-                .iter()
-                .all(|(_, it)| matches!(it, Pattern::All(_)) != record["value"].is_object())
+    /// `record` is an SQS message as its event has it.
+    pub fn pass_message(&self, record: &str, body: &str) -> bool {
+        let verdict = |steps: &mut usize| {
+            let mut message = fields::read(record, &self.names, steps)?;
+            let matches = |view| {
+                message["body"] = view;
+                self.patterns.iter().any(|it| it.matches(Some(&message), steps))
+            };
+            let passes = self.views("body", body)?.into_iter().any(matches);
+            Some(passes || *steps > MAX_FILTER_STEPS)
         };
-        self.pass_or(text.len(), || json!({ "value": body(text) }), is_other_format)
+        self.patterns.is_empty() || verdict(&mut 0).unwrap_or(true)
     }
 
-    fn pass_or(
-        &self,
-        bytes: usize,
-        message: impl FnOnce() -> Value,
-        is_exempt: impl Fn(&Pattern, &Value) -> bool,
-    ) -> Result<bool> {
-        if self.0.is_empty() {
-            return Ok(true);
+    /// As on Lambda, a filter for JSON lets a Kafka record of text pass, and the other way round. What is not UTF-8 passes any,
+    /// and so does a tombstone.
+    pub fn pass_record(&self, value: Option<&[u8]>) -> bool {
+        let verdict = |steps: &mut usize| {
+            let record = json!({ "value": self.views("value", str::from_utf8(value?).ok()?)?.first()? });
+            let is_other_format =
+                |(_, it): &(&str, &Pattern)| matches!(it, Pattern::All(_)) != record["value"].is_object();
+            let matches =
+                |it: &Pattern| it.matches(Some(&record), steps) || it.fields().iter().all(is_other_format);
+            Some(self.patterns.iter().any(matches) || *steps > MAX_FILTER_STEPS)
+        };
+        self.patterns.is_empty() || verdict(&mut 0).unwrap_or(true)
+    }
+
+    /// How filters see a message's body: an object as JSON, a list both as text and as JSON, and all else as text.
+    /// `None` if a filter names fields within it, and it looks like JSON but can't be read.
+    fn views(&self, field: &str, body: &str) -> Option<Vec<Value>> {
+        let Some(names) = self.names.0.get(field) else { return Some(vec![Value::Null]) };
+        let json = body.trim_start_matches('\u{feff}').trim_ascii_start();
+        if !json.trim_start_matches(|it: char| it == '[' || it.is_ascii_whitespace()).starts_with('{') {
+            return Some(vec![body.into()]);
         }
-        ensure!(bytes <= MAX_FILTERED_BYTES, "a message of {bytes} bytes is too large to filter");
-        let (message, mut steps) = (message(), 0);
-        let passes =
-            self.0.iter().any(|it| it.matches(Some(&message), &mut steps) || is_exempt(it, &message));
-        ensure!(steps <= MAX_FILTER_STEPS, "a message takes too long to filter; use fewer choices");
-        Ok(passes)
+        match fields::read(json, names, &mut 0) {
+            Some(object @ Value::Object(_)) => Some(vec![object]),
+            Some(list) => Some(vec![body.into(), list]),
+            None => names.0.is_empty().then(|| vec![body.into()]),
+        }
     }
-}
-
-/// How a filter sees a message's body: as JSON if it is an object, and otherwise as text.
-pub fn body(text: &str) -> Value {
-    serde_json::from_str(text).map_or_else(|_| text.into(), Value::Object)
 }
 
 impl Pattern {
-    fn of_fields(fields: &Map<String, Value>) -> Result<Self> {
+    fn of_fields(fields: &Map<String, Value>, depth: usize) -> Result<Self> {
         ensure!(!fields.is_empty(), "an object is empty");
         let field = |(name, value): (&String, &Value)| {
+            let depth = depth + name.split('.').count();
+            ensure!(depth <= MAX_FILTER_DEPTH, "a field is over {MAX_FILTER_DEPTH} levels deep");
             let within = match value {
                 Value::Array(choices) if choices.is_empty() => bail!("the list for {name} is empty"),
                 Value::Array(choices) if name == "$or" => {
-                    let choice = |it: &Value| Self::of_fields(it.as_object().context("$or takes objects")?);
+                    let choice =
+                        |it: &Value| Self::of_fields(it.as_object().context("$or takes objects")?, depth);
                     return choices.iter().map(choice).collect::<Result<_>>().map(Self::Any);
                 }
                 Value::Array(choices) => {
                     Self::Any(choices.iter().map(Self::of_choice).collect::<Result<_>>()?)
                 }
-                Value::Object(fields) => Self::of_fields(fields)?,
+                Value::Object(fields) => Self::of_fields(fields, depth)?,
                 _ => bail!("{name} must have a list or an object, such as [{value}]"),
             };
-            Ok(Self::Field(name.clone(), Box::new(within)))
+            Ok(name
+                .rsplit('.')
+                .fold(within, |within, part| Self::All(vec![Self::Field(part.into(), within.into())])))
         };
         fields.iter().map(field).collect::<Result<_>>().map(Self::All)
+    }
+
+    fn add_names(&self, names: &mut Names) {
+        for (name, within) in self.fields() {
+            within.add_names(names.0.entry(name.into()).or_default());
+        }
     }
 
     fn of_choice(choice: &Value) -> Result<Self> {
@@ -219,6 +238,11 @@ fn only_field(value: &Value) -> Option<(&str, &Value)> {
 mod tests {
     use super::*;
 
+    fn passes(pattern: &str, body: &str) -> bool {
+        let filters = Filters::parse(&[format!(r#"{{"body": {pattern}}}"#)]).unwrap();
+        filters.pass_message(&json!({ "body": body }).to_string(), body)
+    }
+
     #[test]
     fn patterns_match_as_in_eventbridge() {
         let order =
@@ -242,14 +266,38 @@ mod tests {
             (r#"{"$or": [{"seats": [1]}, {"city": ["Oslo"]}]}"#, true),
             (r#"{"$or": [{"seats": [1]}, {"city": ["Bergen"]}]}"#, false),
         ] {
-            let filters = Filters::parse(&[format!(r#"{{"body": {pattern}}}"#)]).unwrap();
-            assert_eq!(filters.pass(0, || json!({ "body": body(order) })).unwrap(), expected, "{pattern}");
+            assert_eq!(passes(pattern, order), expected, "{pattern}");
         }
-        let text = Filters::parse(&[r#"{"body": ["42"]}"#.into()]).unwrap();
-        assert!(
-            text.pass(0, || json!({ "body": body("42") })).unwrap()
-                && !text.pass(0, || json!({ "body": body(order) })).unwrap()
-        );
+        assert!(passes(r#"["42"]"#, "42") && !passes(r#"["42"]"#, order));
+    }
+
+    #[test]
+    fn all_that_jsons_grammar_allows_is_judged_by_its_fields() {
+        let deep = format!("{}1{}", r#"{"a": ["#.repeat(50_000), "]}".repeat(50_000));
+        let long = format!("\"{}\"", "x".repeat(4 << 20));
+        for odd in [r#""\ud83d""#, r#"{"\ude00": 1}"#, "1e400", &"9".repeat(400), &deep, &long] {
+            let body = format!(r#"{{"odd": {odd}, "\ud83d": 0, "k\u0069nd": "order"}}"#);
+            assert!(passes(r#"{"kind": ["order"]}"#, &body));
+            assert!(!passes(r#"{"kind": ["refund"]}"#, &body) && !passes(r#"{"odd": [7]}"#, &body));
+        }
+        assert!(passes(r#"{"a": [{"prefix": "Thanks"}]}"#, r#"{"a": "Thanks \ud83d"}"#));
+        let is_positive = |body| passes(r#"{"a": [{"numeric": [">", 0]}]}"#, body);
+        assert!(is_positive(r#"{"a": 1e400}"#) && !is_positive(r#"{"a": -1e400}"#));
+        assert!(is_positive(r#"{"a": 1, "a": 0}"#) && is_positive(r#"{"a": 0, "a": 1}"#));
+        assert!(is_positive(r#"[{"a": 1}]"#) && !is_positive(r#"[{"a": 0}]"#) && !is_positive("[INFO] a"));
+        assert!(is_positive("\u{feff}{\"a\": 1}\r\n") && !is_positive("\u{feff}{\"a\": 0}\r\n"));
+    }
+
+    #[test]
+    fn a_name_with_dots_stands_for_nested_objects_on_either_side() {
+        let forms =
+            [r#"{"a.b.c": X}"#, r#"{"a": {"b.c": X}}"#, r#"{"a.b": {"c": X}}"#, r#"{"a": {"b": {"c": X}}}"#];
+        for (pattern, body) in
+            forms.iter().flat_map(|pattern| forms.map(|body| (pattern.replace('X', "[1]"), body)))
+        {
+            assert!(passes(&pattern, &body.replace('X', "1")) && !passes(&pattern, &body.replace('X', "2")));
+        }
+        assert!(Filters::parse(&[format!(r#"{{"{}": [1]}}"#, "a.".repeat(2000))]).is_err());
     }
 
     #[test]
@@ -260,16 +308,19 @@ mod tests {
             (r#"{"value": ["yes"]}"#, [true, true, true, false, true]),
         ] {
             let filters = Filters::parse(&[pattern.into()]).unwrap();
-            assert_eq!(records.map(|it| filters.pass_record(Some(it)).unwrap()), expected, "{pattern}");
+            assert_eq!(records.map(|it| filters.pass_record(Some(it))), expected, "{pattern}");
+            assert!(filters.pass_record(None));
         }
     }
 
     #[test]
-    fn a_message_that_would_take_long_to_filter_is_neither_passed_nor_dropped() {
-        let filters = Filters::parse(&[json!({ "a": vec![1; 1000] }).to_string()]).unwrap();
+    fn a_message_that_cannot_be_judged_is_not_dropped() {
+        let pattern = json!({ "a": vec![1; 1000] }).to_string();
 
-        assert!(!filters.pass(0, || json!({ "a": vec![0; 100] })).unwrap());
-        assert!(filters.pass(0, || json!({ "a": vec![0; 100_000] })).is_err());
+        assert!(!passes(&pattern, &json!({ "a": vec![0; 100] }).to_string()));
+        assert!(passes(&pattern, &json!({ "a": vec![0; 100_000] }).to_string()));
+        assert!(passes(&pattern, r#"{"a": 1, "b": NaN}"#));
+        assert!(passes(&pattern, &format!(r#"{{"a": {}1{}}}"#, "[".repeat(9999), "]".repeat(9999))));
     }
 
     #[test]

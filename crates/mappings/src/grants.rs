@@ -63,7 +63,7 @@ fn is_leased(poller: &Poller, ip: IpAddr, max_age: Duration) -> bool {
 }
 
 async fn renew(poller: &Poller) -> Result<()> {
-    let (target, pass, asked_at) = (&poller.spec.target, AuthContext::default(), Instant::now());
+    let (target, pass, asked_at) = (&poller.spec().target, AuthContext::default(), Instant::now());
     let home =
         poller.links.mirror.catalog().accounts.get(&target.tenant).context(InvokeError::NotFound)?.home();
     let terms = timeout(GRANT_ANSWER_TIMEOUT, poller.links.invoker.event_terms(home, target, &pass, 0)).await;

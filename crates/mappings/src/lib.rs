@@ -8,11 +8,15 @@ mod access;
 mod batch;
 mod budget;
 mod dial;
+mod fields;
 mod filter;
 mod grants;
 mod kafka;
+mod lanes;
 mod poller;
+mod spec;
 mod sqs;
+mod status;
 mod supervisor;
 mod tuning;
 

@@ -1,99 +1,178 @@
 //! What the tasks of one mapping share, whatever its broker.
 
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
-use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use catalog::Mirror;
-use event_source::{Delivery, Run, deliver};
+use event_source::{Delivery, Run, RunPermit, SourceKind, deliver};
 use init::EgressPolicy;
 use invoker::Invoker;
-use model::{
-    Account, AuthContext, Invocation, InvokeError, Mapping, PrivateNetworks, Qualifier, RequestId, Target,
-    TriggerStatus,
-};
+use model::{AuthContext, Catalog, Invocation, InvokeError, MappingLane, Qualifier, RequestId, TenantId};
+use tokio::sync::{Semaphore, watch};
+use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use crate::Filters;
-use crate::access::Credentials;
-use crate::budget::Budget;
+use crate::batch::Pending;
+use crate::budget::{Budget, Held, NO_MEMORY};
 use crate::grants::Grants;
-use crate::supervisor::{Shared, lock};
-use crate::tuning::{MAX_BACKOFF, MAX_ERROR_CHARS, MIN_BACKOFF};
+use crate::lanes::LanePermit;
+use crate::spec::Spec;
+use crate::status::Status;
+use crate::supervisor::Shared;
+use crate::tuning::{DRAIN_TIMEOUT, KAFKA_TRANSFER_BYTES, MAX_BACKOFF, MIN_BACKOFF, SETTINGS_MAX_AGE};
 
 /// What all of a thread's pollers share.
 pub struct Links {
     pub shared: Arc<Shared>,
     pub mirror: Mirror,
+    /// The catalog that every poller's spec is from.
+    pub followed: watch::Receiver<Arc<Catalog>>,
     pub invoker: Invoker,
     pub egress: EgressPolicy,
 }
 
-/// All that a poller is started with. It is replaced when any of this changes.
-#[derive(PartialEq)]
-pub struct Spec {
-    pub target: Target,
-    pub mapping: Mapping,
-    pub credentials: Credentials,
-    pub networks: PrivateNetworks,
-    /// How many runs the function's limit has room for.
-    pub room: u32,
-}
-
-impl Spec {
-    /// Fails if no message could run, so that none is taken from the broker.
-    pub fn new(account: &Account, mapping: &Mapping) -> Result<Self> {
-        ensure!(!account.tenant.is_suspended, InvokeError::TenantSuspended);
-        let model::Destination { function: name, qualifier } = mapping.function.clone();
-        let function = account.functions.get(&name).context(InvokeError::NotFound)?;
-        // A tenth is left to synchronous invokes, as with other events.
-        let shared = || account.unreserved_concurrency() - account.unreserved_concurrency() / 10;
-        let room = function.reserved_concurrency.unwrap_or_else(shared);
-        ensure!(room > 0, "the function's concurrency limit is 0");
-        Ok(Self {
-            target: Target { tenant: account.tenant.id, function: name, qualifier },
-            credentials: Credentials::of(account, mapping)?,
-            mapping: Mapping { tags: [].into(), modified_unix_ms: 0, ..mapping.clone() },
-            networks: account.tenant.private_networks.clone(),
-            room,
-        })
+impl Links {
+    pub async fn current_for(&self, tenant: TenantId) -> Arc<Catalog> {
+        self.mirror.current_for(tenant, |home| self.invoker.account_revision(home, tenant)).await
     }
 }
 
+/// It follows changes to its mapping while it runs, since a restart would use up a receive of each message that it holds.
 pub struct Poller {
     pub links: Rc<Links>,
-    pub spec: Rc<Spec>,
     pub budget: Rc<Budget>,
     pub status: Status,
-    pub filters: Filters,
     pub grants: Grants,
+    /// A permit for each byte of the long answers that are being read.
+    pub transfers: Semaphore,
+    key: String,
+    spec: RefCell<Rc<Spec>>,
+    access: RefCell<Rc<Spec>>,
+    confirmed_at: Cell<Option<Instant>>,
+    held_bytes: Rc<Cell<u64>>,
+    switched_off: CancellationToken,
     stop: CancellationToken,
     abort: CancellationToken,
 }
 
+/// The right to start one run, by settings that are current.
+pub struct Admission {
+    _permit: Option<RunPermit>,
+}
+
 impl Poller {
-    pub fn new(links: Rc<Links>, spec: Rc<Spec>, budget: Rc<Budget>, status: Status) -> Self {
-        let filters = Filters::parse(&spec.mapping.filters).expect("control has checked them");
-        let (stop, grants, abort) = Default::default();
-        Self { links, spec, budget, status, filters, stop, grants, abort }
+    /// `key` is the mapping's, among its account's resources.
+    pub fn new(links: Rc<Links>, key: String, spec: Rc<Spec>, budget: Rc<Budget>, status: Status) -> Self {
+        let (grants, confirmed_at, held_bytes, abort) = Default::default();
+        let switched_off = CancellationToken::new();
+        let (stop, transfers) = (switched_off.child_token(), Semaphore::new(KAFKA_TRANSFER_BYTES));
+        let (access, spec) = (spec.clone().into(), spec.into());
+        Self {
+            links,
+            budget,
+            status,
+            grants,
+            transfers,
+            key,
+            spec,
+            access,
+            confirmed_at,
+            held_bytes,
+            switched_off,
+            stop,
+            abort,
+        }
+    }
+
+    pub fn spec(&self) -> Rc<Spec> {
+        self.spec.borrow().clone()
+    }
+
+    /// The latest spec that names this poller's broker. Another broker's credentials must not be sent to it.
+    pub fn access(&self) -> Rc<Spec> {
+        self.access.borrow().clone()
+    }
+
+    /// Without a spec, no more of the mapping's messages may run.
+    pub fn follow(&self, spec: Option<&Rc<Spec>>) {
+        let Some(spec) = spec else { return self.switched_off.cancel() };
+        if !Rc::ptr_eq(&self.spec.replace(spec.clone()), spec) {
+            match spec.has_broker_of(&self.access()) {
+                true => _ = self.access.replace(spec.clone()),
+                false => self.stop.cancel(),
+            }
+        }
+    }
+
+    /// The spec with every change that was acknowledged before this call. Only that may drop a message that has been read.
+    /// `None` if the mapping is off, or if the poller has stopped and gets no proof.
+    pub async fn current_spec(&self) -> Option<Rc<Spec>> {
+        let (asked_at, tenant) = (Instant::now(), self.spec().target.tenant);
+        let confirm = async {
+            let current = self.links.current_for(tenant).await;
+            let changed = current.account_revisions.get(&tenant).copied().unwrap_or(current.revision);
+            self.links.followed.clone().wait_for(|it| it.revision >= changed).await.is_ok()
+        };
+        let give_up = async {
+            self.stop.cancelled().await;
+            self.switched_off.run_until_cancelled(sleep(DRAIN_TIMEOUT)).await;
+        };
+        let cause = "the platform can't confirm that it has the mapping's latest settings";
+        let is_confirmed = tokio::select! {
+            is_confirmed = self.status.waiting(cause, confirm) => is_confirmed,
+            () = give_up => false,
+        };
+        (is_confirmed && !self.switched_off.is_cancelled()).then(|| {
+            self.confirmed_at.update(|at| at.max(Some(asked_at)));
+            self.spec()
+        })
+    }
+
+    /// `None` in the same cases.
+    pub async fn admit(&self) -> Option<Admission> {
+        let (spec, mut permit) = (self.spec(), None);
+        if spec.shares_room {
+            let runs = self.links.shared.runs.of(spec.target.tenant);
+            let limit = || Some(self.spec()).filter(|it| it.shares_room).map_or(u32::MAX, |it| it.room);
+            permit =
+                Some(self.switched_off.run_until_cancelled(runs.start(SourceKind::Mapping, limit)).await?);
+        }
+        if self.confirmed_at.get().is_none_or(|at| at.elapsed() > SETTINGS_MAX_AGE) {
+            self.current_spec().await?;
+        }
+        (!self.switched_off.is_cancelled()).then_some(Admission { _permit: permit })
+    }
+
+    pub fn try_take_lane(&self, partition: i32, limit: u32) -> Option<LanePermit> {
+        self.links.shared.lanes.try_take(MappingLane { mapping: self.key.clone(), partition }, limit)
+    }
+
+    pub fn pending<T>(&self) -> Pending<T> {
+        Pending::new(self.budget.hold_batch(self.held_bytes.clone()))
+    }
+
+    pub async fn until_room(&self, held: &Held) {
+        let wait = async {
+            while !held.has_room() {
+                sleep(MIN_BACKOFF).await;
+            }
+        };
+        self.unless_stopped(self.status.waiting(NO_MEMORY, wait)).await;
     }
 
     /// Ends its tasks, and so their connections. Runs under way are not acknowledged.
     pub fn abort(&self) {
+        self.stop.cancel();
         self.abort.cancel();
     }
 
-    /// Runs under way go on, and are acknowledged.
-    pub fn stop(&self) {
-        self.stop.cancel();
-    }
-
-    /// Once it is false, it stays so.
+    /// Once it is false, it stays so, and no more messages are asked for. Runs under way go on, and are acknowledged.
     pub fn is_running(&self) -> bool {
         if !self.links.shared.is_working() {
-            self.stop();
+            self.stop.cancel();
         }
         !self.stop.is_cancelled()
     }
@@ -103,7 +182,7 @@ impl Poller {
     }
 
     pub async fn pause(&self, time: Duration) {
-        self.unless_stopped(tokio::time::sleep(time)).await;
+        self.unless_stopped(sleep(time)).await;
     }
 
     pub fn spawn(&self, task: impl Future<Output = ()> + 'static) {
@@ -112,8 +191,13 @@ impl Poller {
         );
     }
 
-    pub async fn deliver<D: Delivery>(&self, payload: Bytes, delivery: D) -> D::Outcome {
-        let (target, request_id) = (&self.spec.target, RequestId::random());
+    pub async fn deliver<D: Delivery>(
+        &self,
+        _admission: Admission,
+        payload: Bytes,
+        delivery: D,
+    ) -> D::Outcome {
+        let (target, request_id) = (&self.spec().target, RequestId::random());
         let terms = self.links.mirror.catalog().accounts.get(&target.tenant).and_then(|account| {
             let qualifier = target.qualifier.as_ref().unwrap_or(&Qualifier::LATEST);
             let version = account.functions.get(&target.function)?.resolve(qualifier, request_id.seed())?;
@@ -135,60 +219,5 @@ impl Backoff {
     pub fn next(&mut self) -> Duration {
         self.0 = (self.0 * 2).clamp(MIN_BACKOFF, MAX_BACKOFF);
         self.0
-    }
-}
-
-/// What the tenant is shown of a mapping.
-#[derive(Clone, Default)]
-pub struct Status(Arc<Mutex<(TriggerStatus, Blame)>>);
-
-/// Whose the last error was, and so whose success ends it.
-#[derive(Default, PartialEq)]
-enum Blame {
-    #[default]
-    Broker,
-    Function,
-}
-
-impl Status {
-    pub fn get(&self) -> TriggerStatus {
-        lock(&self.0).0.clone()
-    }
-
-    pub fn set_lag(&self, lag: u64) {
-        lock(&self.0).0.lag = Some(lag);
-    }
-
-    pub fn broker_answered(&self) {
-        let (status, blame) = &mut *lock(&self.0);
-        status.is_failing &= *blame != Blame::Broker;
-    }
-
-    pub fn broker_failed(&self, error: &anyhow::Error) {
-        metrics::counter!("lanternfish_mapping_broker_errors_total").increment(1);
-        self.failed(Blame::Broker, &format!("{error:#}"));
-    }
-
-    pub fn not_run(&self, error: InvokeError) {
-        self.failed(Blame::Function, &format!("the function was not run: {error}"));
-    }
-
-    /// `error` says why, if any message failed.
-    pub fn ran(&self, succeeded: usize, failed: usize, error: Option<&str>) {
-        for (result, count) in [("succeeded", succeeded), ("failed", failed)] {
-            metrics::counter!("lanternfish_mapping_messages_total", "result" => result)
-                .increment(count as u64);
-        }
-        {
-            let (status, _) = &mut *lock(&self.0);
-            (status.last_run_unix_ms, status.is_failing) = (Some(wire::unix_ms()), false);
-        }
-        error.inspect(|error| self.failed(Blame::Function, error));
-    }
-
-    fn failed(&self, whose: Blame, error: &str) {
-        let (status, blame) = &mut *lock(&self.0);
-        status.last_error = Some((wire::unix_ms(), error.chars().take(MAX_ERROR_CHARS).collect()));
-        (status.is_failing, *blame) = (true, whose);
     }
 }

@@ -1,22 +1,32 @@
 //! Keeps one poller running for each of a shard's mappings, as the catalog has them.
 
 use std::cell::OnceCell;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::rc::{Rc, Weak};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Instant;
 
+use anyhow::{Context, Result, bail};
 use catalog::Mirror;
+use event_source::SharedRuns;
 use init::EgressPolicy;
 use invoker::Invoker;
-use model::{Account, Catalog, Mapping, MappingSource, NodeConfig, ResourceKind, TenantId, TriggerStatus};
-use tokio::task::LocalSet;
+use model::{
+    Account, Catalog, InvokeError, Mapping, MappingLane, MappingSource, NodeConfig, Offsets, ResourceKind,
+    TenantId, TriggerStatus,
+};
+use tokio::sync::{oneshot, watch};
+use tokio::task::{LocalSet, spawn_local};
+use tokio::time::timeout;
 use wire::Identity;
 
 use crate::budget::Budgets;
-use crate::poller::{Links, Poller, Spec, Status};
-use crate::tuning::REVIEW_INTERVAL;
+use crate::lanes::Lanes;
+use crate::poller::{Links, Poller};
+use crate::spec::Spec;
+use crate::status::{Part, Status};
+use crate::tuning::{KAFKA_ENDS_TIMEOUT, REVIEW_INTERVAL};
 use crate::{kafka, sqs};
 
 /// A tenant, and a key of its resources.
@@ -26,10 +36,20 @@ type Key = (TenantId, String);
 pub struct Pollers(Arc<Shared>);
 
 pub(crate) struct Shared {
+    pub runs: SharedRuns,
+    pub lanes: Arc<Lanes>,
+    /// The dispatcher answers only a few inquiries at once, which bounds this.
+    ends_wanted: Mutex<Vec<EndsRequest>>,
     works_until: Mutex<Instant>,
     statuses: Mutex<HashMap<Key, Status>>,
     is_busy: AtomicBool,
     is_dropped: AtomicBool,
+}
+
+struct EndsRequest {
+    tenant: TenantId,
+    mapping: Mapping,
+    answer: oneshot::Sender<Result<Offsets>>,
 }
 
 impl Shared {
@@ -42,9 +62,13 @@ impl Pollers {
     pub fn start(
         config: NodeConfig,
         mirror: Mirror,
+        runs: SharedRuns,
         is_ours: impl Fn(TenantId) -> bool + Send + 'static,
     ) -> Self {
         let shared = Arc::new(Shared {
+            runs,
+            lanes: Arc::default(),
+            ends_wanted: Mutex::default(),
             works_until: Mutex::new(Instant::now()),
             statuses: Mutex::default(),
             is_busy: false.into(),
@@ -61,7 +85,8 @@ impl Pollers {
                 links: OnceCell::new(),
                 budgets: Budgets::default(),
                 wanted: HashMap::new(),
-                running: HashMap::new(),
+                pollers: Vec::new(),
+                followed: watch::Sender::default(),
             };
             LocalSet::new().block_on(&runtime, supervisor.run(is_ours));
             runtime.shutdown_background();
@@ -81,6 +106,23 @@ impl Pollers {
     /// Whether stopping now might make a message run again.
     pub fn is_busy(&self) -> bool {
         self.0.is_busy.load(Ordering::Relaxed)
+    }
+
+    /// The lanes that are still taken though the shard has been given up. Its next holder must hear of them.
+    pub fn finishing_lanes(&self) -> Vec<(MappingLane, u32)> {
+        if self.0.is_working() { Vec::new() } else { self.0.lanes.here() }
+    }
+
+    /// Takes in the other dispatchers' [`finishing_lanes`](Self::finishing_lanes).
+    pub fn set_lanes_elsewhere<'a>(&self, lanes: impl Iterator<Item = &'a (MappingLane, u32)>) {
+        self.0.lanes.set_elsewhere(lanes);
+    }
+
+    /// Where each partition ends, for a Kafka mapping that is about to be made. `None` if there is no answer yet.
+    pub async fn topic_ends(&self, tenant: TenantId, mapping: Mapping) -> Option<Result<Offsets>> {
+        let (answer, ends) = oneshot::channel();
+        lock(&self.0.ends_wanted).push(EndsRequest { tenant, mapping, answer });
+        timeout(KAFKA_ENDS_TIMEOUT, ends).await.ok()?.ok()
     }
 
     pub fn status(&self, tenant: TenantId, key: &str) -> Option<TriggerStatus> {
@@ -103,15 +145,15 @@ struct Supervisor {
     links: OnceCell<Rc<Links>>,
     budgets: Budgets,
     wanted: HashMap<Key, Rc<Spec>>,
-    /// A poller lives for as long as any of its tasks.
-    running: HashMap<Key, Weak<Poller>>,
+    /// A poller lives for as long as any of its tasks. A mapping has at most one that has not stopped.
+    pollers: Vec<(Key, Weak<Poller>)>,
+    followed: watch::Sender<Arc<Catalog>>,
 }
 
 impl Supervisor {
     async fn run(mut self, is_ours: impl Fn(TenantId) -> bool) {
-        let mut followed = Arc::<Catalog>::default();
-        while !self.shared.is_dropped.load(Ordering::Relaxed) || !self.running.is_empty() {
-            let catalog = self.mirror.catalog();
+        while !self.shared.is_dropped.load(Ordering::Relaxed) || !self.pollers.is_empty() {
+            let (catalog, followed) = (self.mirror.catalog(), self.followed.borrow().clone());
             if catalog.revision != followed.revision {
                 for (id, account) in catalog.accounts.iter().filter(|(id, _)| is_ours(**id)) {
                     if followed.accounts.get(id).is_none_or(|old| !Arc::ptr_eq(old, account)) {
@@ -120,9 +162,11 @@ impl Supervisor {
                 }
                 self.wanted.retain(|(tenant, _), _| catalog.accounts.contains_key(tenant));
                 lock(&self.shared.statuses).retain(|(tenant, _), _| catalog.accounts.contains_key(tenant));
-                followed = catalog;
             }
             self.review();
+            self.followed.send_replace(catalog);
+            let requests = std::mem::take(&mut *lock(&self.shared.ends_wanted));
+            requests.into_iter().for_each(|request| self.find_ends(request));
             tokio::time::sleep(REVIEW_INTERVAL).await;
         }
     }
@@ -138,40 +182,66 @@ impl Supervisor {
         }
         for (name, mapping) in account.resources::<Mapping>().filter(|(_, mapping)| mapping.is_enabled) {
             let status = statuses.entry(key(name)).or_default();
-            match Spec::new(account, mapping) {
-                Ok(spec) if self.wanted.get(&key(name)).is_some_and(|old| **old == spec) => {}
-                Ok(spec) => _ = self.wanted.insert(key(name), Rc::new(spec)),
-                Err(error) => {
-                    self.wanted.remove(&key(name));
-                    status.broker_failed(&error);
+            match Spec::new(account, mapping, self.wanted.remove(&key(name)).as_deref())
+                .and_then(Spec::runnable)
+            {
+                Ok(spec) => {
+                    self.wanted.insert(key(name), Rc::new(spec));
+                    status.succeeded(Part::Settings);
                 }
+                Err(error) => status.broker_failed(Part::Settings, &error),
             }
         }
     }
 
-    /// A changed mapping's new poller starts once the old one's runs are over, which keeps order and concurrency.
     fn review(&mut self) {
-        let is_working = self.shared.is_working();
-        self.running.retain(|key, poller| {
-            let Some(poller) = poller.upgrade() else { return false };
-            if !is_working || self.wanted.get(key).is_none_or(|spec| !Rc::ptr_eq(spec, &poller.spec)) {
-                poller.stop();
-            }
-            true
-        });
-        for (key, spec) in self.wanted.iter().filter(|_| is_working) {
-            if !self.running.contains_key(key) {
-                let links = self.links.get_or_init(|| self.link()).clone();
-                let status = lock(&self.shared.statuses).entry(key.clone()).or_default().clone();
-                let poller = Rc::new(Poller::new(links, spec.clone(), self.budgets.of(key.0), status));
-                match &spec.mapping.source {
-                    MappingSource::Sqs(queue) => poller.spawn(sqs::poll(poller.clone(), queue.clone())),
-                    MappingSource::Kafka(topic) => poller.spawn(kafka::poll(poller.clone(), topic.clone())),
-                }
-                self.running.insert(key.clone(), Rc::downgrade(&poller));
-            }
+        self.pollers.retain(|(_, poller)| poller.strong_count() > 0);
+        let mut running = HashSet::new();
+        for (key, poller) in self.pollers.iter().filter_map(|(key, it)| Some((key, it.upgrade()?))) {
+            poller.follow(self.wanted.get(key));
+            running.extend(poller.is_running().then_some(key));
         }
-        self.shared.is_busy.store(!self.running.is_empty(), Ordering::Relaxed);
+        let is_working = self.shared.is_working();
+        let missing = self.wanted.iter().filter(|(key, _)| is_working && !running.contains(key));
+        let started: Vec<_> = missing.map(|(key, spec)| (key.clone(), self.start(key, spec))).collect();
+        self.pollers.extend(started);
+        self.shared.is_busy.store(!self.pollers.is_empty(), Ordering::Relaxed);
+    }
+
+    fn start(&self, key: &Key, spec: &Rc<Spec>) -> Weak<Poller> {
+        let status = lock(&self.shared.statuses).entry(key.clone()).or_default().clone();
+        let poller =
+            Rc::new(Poller::new(self.links(), key.1.clone(), spec.clone(), self.budgets.of(key.0), status));
+        match &spec.mapping.source {
+            MappingSource::Sqs(queue) => poller.spawn(sqs::poll(poller.clone(), queue.clone())),
+            MappingSource::Kafka(topic) => poller.spawn(kafka::poll(poller.clone(), topic.clone())),
+        }
+        Rc::downgrade(&poller)
+    }
+
+    fn find_ends(&self, EndsRequest { tenant, mapping, mut answer }: EndsRequest) {
+        let (links, budget) = (self.links(), self.budgets.of(tenant));
+        let find = async move {
+            let catalog = links.current_for(tenant).await;
+            let spec =
+                Spec::new(catalog.accounts.get(&tenant).context(InvokeError::NotFound)?, &mapping, None)?;
+            let MappingSource::Kafka(topic) = mapping.source else { bail!("only a topic has offsets") };
+            kafka::ends(
+                Poller::new(links, String::new(), spec.into(), budget, Status::default()).into(),
+                topic,
+            )
+            .await
+        };
+        spawn_local(self.budgets.of(tenant).charge(async move {
+            tokio::select! {
+                ends = find => drop(answer.send(ends)),
+                () = answer.closed() => {}
+            }
+        }));
+    }
+
+    fn links(&self) -> Rc<Links> {
+        self.links.get_or_init(|| self.link()).clone()
     }
 
     fn link(&self) -> Rc<Links> {
@@ -179,6 +249,7 @@ impl Supervisor {
         Rc::new(Links {
             shared: self.shared.clone(),
             mirror: self.mirror.clone(),
+            followed: self.followed.subscribe(),
             invoker: Invoker::new(&self.config, &identity),
             egress: EgressPolicy::new(&self.config),
         })

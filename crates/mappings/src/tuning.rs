@@ -6,7 +6,7 @@ use fairness::FairShare;
 
 /// How soon a change to a mapping, or the loss of the shard, is noticed.
 pub const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
-/// For a connection, and for a broker's answer beyond the time that it was told to wait.
+/// For a connection, and for a broker's silence. An answer that keeps coming may take any time.
 pub const BROKER_TIMEOUT: Duration = Duration::from_secs(10);
 /// The wait after a failure doubles from the first of these to the second.
 pub const MIN_BACKOFF: Duration = Duration::from_millis(50);
@@ -14,6 +14,14 @@ pub const MAX_BACKOFF: Duration = Duration::from_secs(5);
 /// How often a queue's length or a topic's partitions are asked for, and idle partitions' offsets are committed again.
 pub const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 pub const MAX_ERROR_CHARS: usize = 400;
+/// A wait for memory, or for proof that the settings are current, is shown as a problem once it has lasted this long.
+pub const LONG_WAIT: Duration = Duration::from_secs(3);
+/// A run starts only by settings that were known to be current this recently.
+pub const SETTINGS_MAX_AGE: Duration = Duration::from_millis(500);
+/// A stopping poller gives back the messages that the platform can't start for this long.
+pub const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
+/// Of the lanes that a dispatcher is finishing, in one heartbeat.
+pub const MAX_ANNOUNCED_LANES: usize = 4096;
 
 /// As on a worker: a new connection to a private network needs a recent answer from the owner, and open ones end with the lease.
 pub const GRANT_RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
@@ -30,10 +38,14 @@ pub const RECEIVED_BYTES: FairShare = FairShare { capacity: 256 << 20, guarantee
 pub const HELD_BYTES: FairShare = FairShare { capacity: 512 << 20, guaranteed: 8 << 20 };
 /// Of one answer, and of one Kafka record batch once it is decompressed.
 pub const MAX_ANSWER_BYTES: usize = 32 << 20;
-/// Parsed JSON can take a hundred times its length.
-pub const MAX_FILTERED_BYTES: usize = 2 << 20;
+/// A mapping whose other batches hold less than this may gather one more, whatever the account's other mappings hold.
+pub const MAPPING_GUARANTEED_BYTES: u64 = 1 << 20;
 /// Some tens of milliseconds. Many choices against a long list could otherwise take the thread for many seconds.
 pub const MAX_FILTER_STEPS: usize = 5_000_000;
+/// Reading a message counts as steps too, which bounds its memory as well as its time.
+pub const FILTER_STEPS_PER_VALUE: usize = 40;
+pub const FILTER_BYTES_PER_STEP: usize = 8;
+pub const MAX_FILTER_DEPTH: usize = 128;
 /// How long one fetch's records may keep the thread. The rest are fetched again.
 pub const MAX_READ_TIME: Duration = Duration::from_millis(50);
 /// A lookup takes a thread that can't be interrupted.
@@ -43,6 +55,11 @@ pub const LOOKUPS_PER_TENANT: usize = 4;
 pub const SQS_LONG_POLL_S: u64 = 3;
 /// Of one queue. Only full answers make for more than one.
 pub const SQS_RECEIVERS: u32 = 16;
+/// An answer that takes longer than this from its first byte to its last halves a queue's receivers. A quicker one adds one.
+pub const SQS_SLOW_TRANSFER: Duration = Duration::from_millis(500);
+/// A deletion or a change of visibility is tried again while its message is hidden, within these bounds.
+pub const SQS_MIN_RETRY_TIME: Duration = Duration::from_secs(1);
+pub const SQS_MAX_RETRY_TIME: Duration = Duration::from_secs(60);
 /// In one answer. Ten messages with all their attributes have a few hundred.
 pub const SQS_MAX_VALUES: usize = 10_000;
 pub const SQS_DEFAULT_CONCURRENCY: u32 = 1250;
@@ -52,6 +69,16 @@ pub const SQS_MIN_HOLD: Duration = Duration::from_secs(2);
 /// Each takes a connection.
 pub const KAFKA_MAX_PARTITIONS: usize = 256;
 pub const KAFKA_FETCH_BYTES: i32 = 2 << 20;
+/// A mapping reads this much of its long answers at a time. The others wait in their sockets.
+pub const KAFKA_TRANSFER_BYTES: usize = 8 << 20;
+pub const KAFKA_LONG_ANSWER_BYTES: usize = 64 << 10;
+/// How long after its window a batch still takes along records that have already arrived.
+pub const KAFKA_WINDOW_OVERRUN: Duration = Duration::from_millis(500);
+pub const KAFKA_MAX_THROTTLE: Duration = Duration::from_secs(300);
+/// How many of the brokers that a cluster names are remembered, to be asked who leads a partition.
+pub const KAFKA_MAX_BROKERS: usize = 16;
+/// Within the 2 s after which control asks again.
+pub const KAFKA_ENDS_TIMEOUT: Duration = Duration::from_millis(1700);
 pub const KAFKA_FETCH_WAIT: Duration = Duration::from_secs(2);
 pub const KAFKA_COMMIT_INTERVAL: Duration = Duration::from_millis(50);
 /// Kafka's own limit. The broker chooses the number, and we pay for it.

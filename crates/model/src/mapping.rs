@@ -67,6 +67,20 @@ pub struct KafkaTopic {
     pub group: String,
     /// For a partition that has no committed offset.
     pub start: StartingPosition,
+    /// What [`StartingPosition::Latest`] stands for, if the brokers could be asked then. Any other partition was added later.
+    #[serde(default)]
+    pub ends_at_creation: Option<Offsets>,
+}
+
+/// By partition.
+pub type Offsets = BTreeMap<i32, i64>;
+
+/// One of a topic's partitions, or with 0 any one of the runs that a queue may have at once.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct MappingLane {
+    /// Its key in [`crate::Resources`].
+    pub mapping: String,
+    pub partition: i32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

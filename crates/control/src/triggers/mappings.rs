@@ -9,9 +9,10 @@ use axum::http::{Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
+use event_log::{Action, Inquiry};
 use model::{
-    Account, BrokerAccess, Destination, KafkaTopic, Mapping, MappingSource, Qualifier, ResourceKind,
-    SqsQueue, StartingPosition, TriggerStatus,
+    Account, BrokerAccess, Destination, KafkaTopic, Mapping, MappingSource, Offsets, ProtocolVersion,
+    Qualifier, ResourceKind, SqsQueue, StartingPosition, TriggerStatus,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -26,6 +27,9 @@ use crate::{Control, Routes};
 const MAX_MAPPINGS: usize = 100;
 const MAX_FILTERS: usize = 10;
 const MAX_BROKERS: usize = 10;
+/// A dispatcher waits under 2 s for a topic's brokers each time.
+const TOPIC_ENDS_TRIES: usize = 3;
+const TOPIC_ENDS_FROM: ProtocolVersion = ProtocolVersion(11);
 const REPORT_FAILURES: &str = "ReportBatchItemFailures";
 
 pub fn routes() -> Routes {
@@ -155,6 +159,7 @@ impl Creation {
             name,
             group: no_longer_than("consumerGroupId", group, 200)?,
             start,
+            ends_at_creation: None,
         }))
     }
 }
@@ -271,12 +276,32 @@ async fn create(caller: Caller, Body(request): Body<Creation>) -> Result<(Status
     };
     request.settings.apply(&caller, &mut mapping)?;
     add_tags(&mut mapping.tags, &Tag::list(&request.tags))?;
-    let edit = |account: &mut Account| {
-        put(&caller, account, &uuid, &mapping)?;
+    let add = |account: &mut Account, mapping: &Mapping| {
+        put(&caller, account, &uuid, mapping)?;
         within_quota(account.resources::<Mapping>().count(), MAX_MAPPINGS, "event source mappings")
     };
-    caller.edit(edit).await?;
+    if let MappingSource::Kafka(topic @ KafkaTopic { start: StartingPosition::Latest(_), .. }) =
+        &mapping.source
+        && wire::cluster_version() >= TOPIC_ENDS_FROM
+    {
+        caller.rehearse(&[], |account| add(account, &mapping)).await?;
+        let ends_at_creation = topic_ends(&caller, &mapping).await;
+        mapping.source = MappingSource::Kafka(KafkaTopic { ends_at_creation, ..topic.clone() });
+    }
+    caller.edit(|account| add(account, &mapping)).await?;
     Ok((StatusCode::ACCEPTED, Json(describe(&caller, &uuid, &mapping, None))))
+}
+
+/// `None` if the brokers can't be asked. The mapping is made all the same, and shows why once it is polled.
+async fn topic_ends(caller: &Caller, mapping: &Mapping) -> Option<Offsets> {
+    let inquiry = Inquiry { tenant: caller.id, action: Action::TopicEnds(mapping.clone().into()) };
+    for _ in 0..TOPIC_ENDS_TRIES {
+        let _turn = caller.locks.asking_dispatcher.lock().await;
+        if let Some(ends) = caller.control.dispatchers.inquire(&inquiry).await.ok()?.topic_ends {
+            return Some(ends);
+        }
+    }
+    None
 }
 
 async fn update(

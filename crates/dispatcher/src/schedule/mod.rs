@@ -7,9 +7,11 @@ mod tests;
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use event_log::Slot;
+use event_source::{RunPermit, SharedRuns, SourceKind, TenantRuns};
 use fairness::{FairShare, TokenBucket};
 use lane::Lane;
 use model::TenantId;
@@ -23,6 +25,7 @@ const BURST: Duration = Duration::from_millis(5);
 const RECHECK: Duration = Duration::from_millis(250);
 
 pub struct Schedule {
+    pub shared_runs: SharedRuns,
     tenants: HashMap<TenantId, Tenant>,
     turns: VecDeque<TenantId>,
     alarms: BTreeSet<(Instant, TenantId)>,
@@ -54,7 +57,7 @@ pub struct Turn {
     tenant: TenantId,
     lane: LaneId,
     bytes: u64,
-    shared: bool,
+    _permit: Option<RunPermit>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -76,12 +79,13 @@ struct Tenant {
     alarm: Option<Instant>,
     pace: TokenBucket,
     running_bytes: u64,
-    running_shared: u32,
+    shared_runs: Arc<TenantRuns>,
 }
 
 impl Schedule {
     pub fn new(starts_per_tenant_per_s: u32) -> Self {
         Self {
+            shared_runs: SharedRuns::default(),
             tenants: HashMap::new(),
             turns: VecDeque::new(),
             alarms: BTreeSet::new(),
@@ -91,7 +95,12 @@ impl Schedule {
     }
 
     pub fn push(&mut self, id: TenantId, lane_id: LaneId, slot: Slot, weight: u64, now: Instant) {
-        let new = || Tenant::new(TokenBucket::new(self.starts_per_tenant_per_s.into(), BURST, now));
+        let new = || {
+            Tenant::new(
+                TokenBucket::new(self.starts_per_tenant_per_s.into(), BURST, now),
+                self.shared_runs.of(id),
+            )
+        };
         let tenant = self.tenants.entry(id).or_insert_with(new);
         let lane = tenant.lanes.entry(lane_id.clone()).or_insert_with(|| Lane::new(now));
         lane.waiting.push_back((slot, weight + RUN_OVERHEAD_BYTES));
@@ -140,7 +149,6 @@ impl Schedule {
         let lane = tenant.lanes.get_mut(&turn.lane).expect("a lane stays while it has a run");
         self.running_bytes -= turn.bytes;
         tenant.running_bytes -= turn.bytes;
-        tenant.running_shared -= u32::from(turn.shared);
         lane.ended((turn.slot, turn.bytes), end, now);
         if end != End::Done && lane.waiting.len() == 1 {
             tenant.blocked.push_back(turn.lane);
@@ -182,7 +190,7 @@ impl Schedule {
 }
 
 impl Tenant {
-    fn new(pace: TokenBucket) -> Self {
+    fn new(pace: TokenBucket, shared_runs: Arc<TenantRuns>) -> Self {
         Self {
             lanes: HashMap::new(),
             open: VecDeque::new(),
@@ -191,7 +199,7 @@ impl Tenant {
             alarm: None,
             pace,
             running_bytes: 0,
-            running_shared: 0,
+            shared_runs,
         }
     }
 
@@ -208,10 +216,13 @@ impl Tenant {
             let running_in_other = self.lanes.get(&other).map_or(0, |lane| lane.running);
             let lane = self.lanes.get_mut(&lane_id).expect("a lane stays while it has events");
             // Even with no room at all one event tries, so that its age is looked at.
-            let (shared, full) = match room(id, &lane_id.function) {
-                Room::Reserved(limit) => (false, lane.running + running_in_other >= limit.max(1)),
-                Room::Shared(limit) => (true, self.running_shared >= limit.max(1)),
-                Room::Suspended => (false, true),
+            let (permit, full) = match room(id, &lane_id.function) {
+                Room::Reserved(limit) => (None, lane.running + running_in_other >= limit.max(1)),
+                Room::Shared(limit) => {
+                    let permit = self.shared_runs.try_start(SourceKind::Log, limit, now);
+                    permit.map_or((None, true), |permit| (Some(permit), false))
+                }
+                Room::Suspended => (None, true),
             };
             if let Some(time) = if full { Some(now + RECHECK) } else { lane.held_back_until(now) } {
                 alarm = Some(time.min(alarm.unwrap_or(time)));
@@ -221,11 +232,10 @@ impl Tenant {
             let (slot, bytes) = lane.waiting.pop_front().expect("an open lane has events");
             lane.running += 1;
             self.running_bytes += bytes;
-            self.running_shared += u32::from(shared);
             if !lane.waiting.is_empty() {
                 self.open.push_back(lane_id.clone());
             }
-            return (Some(Turn { slot, tenant: id, lane: lane_id, bytes, shared }), alarm);
+            return (Some(Turn { slot, tenant: id, lane: lane_id, bytes, _permit: permit }), alarm);
         }
         (None, alarm)
     }

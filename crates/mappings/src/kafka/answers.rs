@@ -1,5 +1,8 @@
 //! Reads a broker's answer to each of a consumer's calls. It does no I/O.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use anyhow::{Context, Result, ensure};
 
 use super::codec::Reader;
@@ -20,25 +23,37 @@ pub struct Position {
     pub leader_epoch: i32,
 }
 
+#[derive(Clone)]
 pub struct Leader {
     pub address: Address,
     pub epoch: i32,
 }
 
-/// Each partition, with its leader if it has one.
-pub fn partitions(answer: &mut Reader) -> Result<Vec<(i32, Option<Leader>)>> {
+pub struct Metadata {
+    pub brokers: Vec<Address>,
+    /// Each partition, with its leader if it has one.
+    pub leaders: BTreeMap<i32, Option<Leader>>,
+}
+
+/// A consumer that is over its quota gets an empty answer, and is not listened to for this long.
+#[derive(Debug, thiserror::Error)]
+#[error("the broker throttles the mapping")]
+pub struct Throttled(pub Duration);
+
+pub fn partitions(answer: &mut Reader) -> Result<Metadata> {
     let _throttle = answer.i32()?;
     let brokers = answer.list(|it| Ok((it.i32()?, address(it)?, it.text().map(drop)?)))?;
-    let brokers: std::collections::HashMap<_, _> = brokers.into_iter().map(|(id, it, ())| (id, it)).collect();
+    let brokers: BTreeMap<_, _> = brokers.into_iter().map(|(id, it, ())| (id, it)).collect();
     let (_cluster, _controller, _topics) = (answer.text()?, answer.i32()?, answer.i32()?);
     answer.error_code()?;
     let (_name, _is_internal) = (answer.text()?, answer.i8()?);
-    answer.list(|it| {
+    let leaders = answer.list(|it| {
         let (_error, index, leader, epoch) = (it.i16()?, it.i32()?, it.i32()?, it.i32()?);
         let (_replicas, _in_sync, _offline) =
             (it.list(Reader::i32)?, it.list(Reader::i32)?, it.list(Reader::i32)?);
         Ok((index, brokers.get(&leader).map(|address| Leader { address: address.clone(), epoch })))
-    })
+    })?;
+    Ok(Metadata { brokers: brokers.into_values().collect(), leaders: leaders.into_iter().collect() })
 }
 
 pub fn coordinator(answer: &mut Reader) -> Result<Address> {
@@ -65,10 +80,15 @@ pub fn commit(answer: &mut Reader) -> Result<()> {
     answer.topic(|it| it.i32().and_then(|_| it.error_code())).map(drop)
 }
 
-pub fn offset(answer: &mut Reader) -> Result<Option<i64>> {
+/// Leaves out the partitions that have no such offset.
+pub fn offsets(answer: &mut Reader) -> Result<Vec<(i32, i64)>> {
     let _throttle = answer.i32()?;
-    let offsets = answer.topic(|it| Ok((it.i32()?, it.error_code()?, it.i64()?, it.i64()?, it.i32()?).3))?;
-    Ok(offsets.first().copied().filter(|offset| *offset >= 0))
+    let offsets = answer.topic(|it| {
+        let (index, (), _time, offset, _epoch) =
+            (it.i32()?, it.error_code()?, it.i64()?, it.i64()?, it.i32()?);
+        Ok((index, offset))
+    })?;
+    Ok(offsets.into_iter().filter(|(_, offset)| *offset >= 0).collect())
 }
 
 pub fn epoch_end(answer: &mut Reader) -> Result<Option<i64>> {
@@ -78,7 +98,9 @@ pub fn epoch_end(answer: &mut Reader) -> Result<Option<i64>> {
 }
 
 pub fn fetched<'a>(answer: &mut Reader<'a>) -> Result<Fetched<'a>> {
-    let (_throttle, (), _session) = (answer.i32()?, answer.error_code()?, answer.i32()?);
+    let (throttle_ms, (), _session) = (answer.i32()?, answer.error_code()?, answer.i32()?);
+    let has_topics = Reader(answer.0).i32()? != 0;
+    ensure!(has_topics || throttle_ms <= 0, Throttled(Duration::from_millis(throttle_ms as u64)));
     let mut partitions = answer.topic(|it| {
         let (_index, (), _high_watermark, end, _start) =
             (it.i32()?, it.error_code()?, it.i64()?, it.i64()?, it.i64()?);

@@ -133,6 +133,7 @@ pub struct Refusal(pub i16);
 
 impl Refusal {
     pub const OFFSET_OUT_OF_RANGE: Self = Self(1);
+    pub const UNKNOWN_TOPIC: Self = Self(3);
 }
 
 impl std::error::Error for Refusal {}

@@ -1,20 +1,19 @@
 //! The calls that a consumer makes of one Kafka broker, each in a version that Kafka 2.4 to 4 has.
 
 use std::rc::Rc;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use model::KafkaTopic;
-use rustls::ClientConfig;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use super::answers::{self, Fetched, Leader, Position};
+use super::answers::{self, Fetched, Metadata, Position};
 use super::codec::{Reader, Writer};
 use super::sasl;
+use crate::access::Credentials;
 use crate::dial::{Address, Stream, dial, within};
 use crate::poller::Poller;
-use crate::tuning::{KAFKA_FETCH_BYTES, MAX_ANSWER_BYTES};
+use crate::tuning::{KAFKA_FETCH_BYTES, KAFKA_LONG_ANSWER_BYTES, KAFKA_TRANSFER_BYTES, MAX_ANSWER_BYTES};
 
 /// A name, a key and a version.
 pub struct Api(pub &'static str, pub i16, pub i16);
@@ -53,21 +52,35 @@ pub struct Connection {
     poller: Rc<Poller>,
     address: Address,
     stream: Box<dyn Stream>,
+    credentials: Rc<Credentials>,
     calls: i32,
 }
 
 impl Connection {
-    pub async fn open(
-        poller: &Rc<Poller>,
-        address: &Address,
-        tls: Option<&Arc<ClientConfig>>,
-    ) -> Result<Self> {
-        let stream = dial(poller, address, tls).await?;
-        let mut connection = Self { poller: poller.clone(), address: address.clone(), stream, calls: 0 };
-        if let Some((kind, login)) = &poller.spec.credentials.login {
+    /// As on Lambda, any credential means TLS.
+    pub async fn open(poller: &Rc<Poller>, address: &Address) -> Result<Self> {
+        let credentials = &poller.access().credentials;
+        let tls = (!credentials.is_empty()).then(|| credentials.tls()).transpose()?;
+        let stream = dial(poller, address, tls.as_ref()).await?;
+        let mut connection = Self {
+            poller: poller.clone(),
+            address: address.clone(),
+            stream,
+            credentials: credentials.clone(),
+            calls: 0,
+        };
+        if let Some((kind, login)) = &credentials.login {
             sasl::log_in(&mut connection, *kind, login).await?;
         }
         Ok(connection)
+    }
+
+    /// Connects again if the mapping's credentials have changed.
+    pub async fn follow_credentials(&mut self) -> Result<()> {
+        if !Rc::ptr_eq(&self.credentials, &self.poller.access().credentials) {
+            *self = Self::open(&self.poller, &self.address).await?;
+        }
+        Ok(())
     }
 
     pub async fn call<T>(
@@ -81,24 +94,37 @@ impl Connection {
             Writer::default().i16(key).i16(version).i32(self.calls).text("lanternfish").raw(&body.0);
         let mut held = self.poller.budget.hold();
         let exchange = async {
-            self.stream.write_all(&Writer::default().bytes(&request.0).0).await?;
-            self.stream.flush().await?;
-            let length = self.stream.read_u32().await.context("the broker closed the connection")? as usize;
+            let ask = async {
+                self.stream.write_all(&Writer::default().bytes(&request.0).0).await?;
+                self.stream.flush().await?;
+                self.stream.read_u32().await.context("the broker closed the connection")
+            };
+            let length = within(ask).await? as usize;
             ensure!(
                 length <= MAX_ANSWER_BYTES,
                 "its answer is too long, or is not Kafka's; does it expect TLS?"
             );
+            let _turn = match length >= KAFKA_LONG_ANSWER_BYTES {
+                true => {
+                    Some(self.poller.transfers.acquire_many(length.min(KAFKA_TRANSFER_BYTES) as u32).await?)
+                }
+                false => None,
+            };
             held.grow(length)?;
-            let mut answer = vec![0; length];
-            self.stream.read_exact(&mut answer).await?;
+            let (mut answer, mut filled) = (vec![0; length], 0);
+            while filled < length {
+                let count = within(async { Ok(self.stream.read(&mut answer[filled..]).await?) }).await?;
+                ensure!(count > 0, "the broker closed the connection");
+                filled += count;
+            }
             let mut answer = Reader(&answer);
             ensure!(answer.i32()? == self.calls, "its answer is not Kafka's");
             read(&mut answer)
         };
-        within(exchange).await.with_context(|| format!("{name} at {}", self.address))
+        exchange.await.with_context(|| format!("{name} at {}", self.address))
     }
 
-    pub async fn partitions(&mut self, topic: &str) -> Result<Vec<(i32, Option<Leader>)>> {
+    pub async fn partitions(&mut self, topic: &str) -> Result<Metadata> {
         self.call(METADATA, Writer::default().i32(1).text(topic).i8(0), answers::partitions).await
     }
 
@@ -125,10 +151,17 @@ impl Connection {
         self.call(OFFSET_COMMIT, request, answers::commit).await
     }
 
-    /// That of the first record at or after the time, if there is one.
-    pub async fn offset_at(&mut self, partition: Partition<'_>, unix_ms: i64) -> Result<Option<i64>> {
-        let request = partition.write_to(Writer::default().i32(NONE).i8(READ_COMMITTED)).i64(unix_ms);
-        self.call(LIST_OFFSETS, request, answers::offset).await
+    /// That of the first record at or after the time, in those of the partitions that have one.
+    pub async fn offsets_at(
+        &mut self,
+        partitions: &[Partition<'_>],
+        unix_ms: i64,
+    ) -> Result<Vec<(i32, i64)>> {
+        let topic = partitions.first().map_or("", |it| it.topic);
+        let request = Writer::default().i32(NONE).i8(READ_COMMITTED);
+        let request = request
+            .topic(topic, partitions, |request, it| request.i32(it.index).i32(it.leader_epoch).i64(unix_ms));
+        self.call(LIST_OFFSETS, request, answers::offsets).await
     }
 
     /// The offset from which the leaders after that epoch have written.

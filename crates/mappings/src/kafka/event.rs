@@ -43,7 +43,9 @@ impl RecordFormat {
         }
         json.push_str(r#""headers":["#);
         for (index, (name, value)) in headers.iter().enumerate() {
-            let (name, value) = (json!(String::from_utf8_lossy(name)), serde_json::to_string(value)?);
+            // Lambda writes Java's bytes, which are signed, and its libraries read no others.
+            let value = serde_json::to_string(&Vec::from_iter(value.iter().map(|byte| byte.cast_signed())))?;
+            let name = json!(String::from_utf8_lossy(name));
             write!(json, "{}{{{name}:{value}}}", if index == 0 { "" } else { "," })?;
         }
         json.push_str("]}");

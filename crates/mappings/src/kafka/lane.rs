@@ -6,19 +6,21 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use event_source::Delivery;
-use model::{Answer, InvokeError, StartingPosition};
+use model::{Answer, InvokeError};
 use serde::Deserialize;
 use serde_json::json;
 
 use super::Topic;
-use super::answers::{Fetched, Position};
+use super::answers::{Fetched, Position, Throttled};
 use super::codec::Refusal;
-use super::connection::{Connection, EARLIEST, LATEST, NONE, Partition};
+use super::connection::{Connection, EARLIEST, NONE, Partition};
 use super::event::RecordFormat;
 use super::records::{self, Record};
+use crate::Filters;
 use crate::batch::{self, Pending};
 use crate::poller::Backoff;
-use crate::tuning::{KAFKA_FETCH_WAIT, MAX_READ_TIME, MIN_BACKOFF};
+use crate::status::Part;
+use crate::tuning::{KAFKA_FETCH_WAIT, KAFKA_MAX_THROTTLE, KAFKA_WINDOW_OVERRUN, MAX_READ_TIME, MIN_BACKOFF};
 
 struct Lane {
     topic: Rc<Topic>,
@@ -35,6 +37,11 @@ struct Lane {
     end: i64,
     /// By offset.
     pending: Pending<i64>,
+    /// Those that the pending records have passed.
+    filters: Rc<Filters>,
+    /// The first offset of a batch that has to run again.
+    failed: Option<i64>,
+    throttled_until: Instant,
 }
 
 pub async fn run(topic: Rc<Topic>, partition: i32, committed: Option<Position>) {
@@ -43,50 +50,76 @@ pub async fn run(topic: Rc<Topic>, partition: i32, committed: Option<Position>) 
     let brokers = json!(topic.spec.brokers.join(","));
     let before =
         format!(r#"{{"eventSource":"SelfManagedKafka","bootstrapServers":{brokers},"records":{{"{name}":"#);
-    let pending = Pending::new(poller.budget.hold());
-    let format = RecordFormat::new(&topic.spec.name, partition);
     let (next, leader_epoch) = committed.map_or((None, NONE), |it| (Some(it.offset), it.leader_epoch));
-    let mut lane = Lane { topic, partition, name, format, leader: None, next, leader_epoch, end: 0, pending };
+    let mut lane = Lane {
+        format: RecordFormat::new(&topic.spec.name, partition),
+        topic,
+        partition,
+        name,
+        leader: None,
+        next,
+        leader_epoch,
+        end: 0,
+        pending: poller.pending(),
+        filters: poller.spec().filters.clone(),
+        failed: None,
+        throttled_until: Instant::now(),
+    };
     let (mut fetch_backoff, mut run_backoff) = (Backoff::default(), Backoff::default());
-    while poller.is_running() {
-        match poller.unless_stopped(lane.gather()).await {
-            Some(Err(error)) => {
-                poller.status.broker_failed(&error);
-                if lane.pending.is_empty() {
-                    poller.pause(fetch_backoff.next()).await;
-                }
-            }
-            _ => fetch_backoff = Backoff::default(),
+    while let Some(gathered) = poller.unless_stopped(lane.gather()).await {
+        match gathered {
+            Ok(()) => fetch_backoff = Backoff::default(),
+            Err(error) => poller.status.broker_failed(Part::Read(partition), &error),
         }
-        let mut is_retry = false;
-        while !lane.pending.is_empty() && poller.is_running() {
-            if std::mem::replace(&mut is_retry, true) {
+        if lane.pending.is_empty() {
+            poller.pause(fetch_backoff.next()).await;
+            continue;
+        }
+        let admission = poller.unless_stopped(poller.admit()).await.flatten();
+        let Some(admission) = admission.filter(|_| poller.is_running()) else { break };
+        if lane.follow_filters() {
+            continue;
+        }
+        let (event, count) = lane.pending.event(&poller.spec().mapping, &before, "}}");
+        match poller.deliver(admission, event, Batch { lane: &mut lane, count }).await {
+            0 => (run_backoff, lane.failed) = (Backoff::default(), None),
+            failed => {
+                lane.failed = lane.pending.ids().next().copied();
+                // It may fail for days, and must hold no memory meanwhile that others need.
+                lane.keep_only(failed);
+                if !lane.pending.held.has_spare_room() {
+                    lane.keep_only(0);
+                }
                 poller.pause(run_backoff.next()).await;
-            }
-            let (event, count) = lane.pending.event(&poller.spec.mapping, &before, "}}");
-            if poller.is_running() && poller.deliver(event, Batch { lane: &mut lane, count }).await {
-                run_backoff = Backoff::default();
-                break;
             }
         }
     }
 }
 
 impl Lane {
-    /// Until the batch is full, or its window has passed since its first record.
+    /// Until the batch is full, or its window has passed since its first record. One that has failed has had its window.
     async fn gather(&mut self) -> Result<()> {
-        let poller = self.topic.poller.clone();
-        let (mapping, mut closes) = (&poller.spec.mapping, None);
-        while !self.pending.is_full(mapping) {
+        let (poller, mut opened) = (self.topic.poller.clone(), None::<Instant>);
+        if self.failed.is_some() && !self.pending.is_empty() {
+            return Ok(());
+        }
+        while !self.pending.is_full(&poller.spec().mapping) {
             let mut wait = KAFKA_FETCH_WAIT;
             if self.pending.is_empty() {
-                poller.budget.until_room().await;
+                opened = None;
+                tokio::time::sleep_until(self.throttled_until.into()).await;
+                poller.until_room(&self.pending.held).await;
             } else {
-                let closes =
-                    *closes.get_or_insert(Instant::now() + Duration::from_secs(mapping.window_s.into()));
-                wait = wait.min(closes.saturating_duration_since(Instant::now()));
+                let window_s = if self.failed.is_some() { 0 } else { poller.spec().mapping.window_s };
+                let (window, age) =
+                    (Duration::from_secs(window_s.into()), opened.get_or_insert_with(Instant::now).elapsed());
+                wait = wait.min(window.saturating_sub(age));
                 // What has already arrived is taken along even with no window.
-                if !poller.budget.has_room() || (wait.is_zero() && self.next >= Some(self.end)) {
+                let has_more = self.next < Some(self.end) && age < window + KAFKA_WINDOW_OVERRUN;
+                if !self.pending.held.has_room()
+                    || Instant::now() < self.throttled_until
+                    || (wait.is_zero() && !has_more)
+                {
                     break;
                 }
             }
@@ -104,49 +137,67 @@ impl Lane {
         Ok(())
     }
 
+    /// The lane moves past what it has read only once its filters are known to have been current.
     async fn fetch(&mut self, wait: Duration) -> Result<()> {
         let topic = self.topic.clone();
-        let (mut leader, leader_epoch) = match self.leader.take() {
-            Some(leader) => leader,
-            None => self.connect().await?,
-        };
+        let (mut leader, leader_epoch) = self.connect().await?;
         let partition = Partition { topic: &topic.spec.name, index: self.partition, leader_epoch };
         let offset = match self.next {
             Some(next) => self.validate(&mut leader, partition, next).await?,
-            None => starting_offset(&mut leader, partition, topic.spec.start).await?,
+            None => oldest(&mut leader, partition).await?,
         };
         (self.next, self.leader_epoch) = (Some(offset), self.leader_epoch.max(leader_epoch));
         self.note();
         let mut next = offset;
         let take = |fetched: Fetched| {
             self.end = fetched.end;
-            // From the first record, so that a batch that is slow to unpack still gets on.
-            let mut began = None;
-            let push = |record: Record| self.push(&record, *began.get_or_insert_with(Instant::now));
-            let read = records::read(fetched, &mut next, push);
-            self.next = Some(next);
-            read
+            topic.note_end(self.partition, fetched.end);
+            // Without filters all work adds to the invoke, which bounds it. With them, the time counts from the first record, so
+            // that a batch that is slow to unpack still gets on.
+            let (has_filters, mut began) = (!topic.poller.spec().mapping.filters.is_empty(), None);
+            records::read(fetched, &mut next, |record| {
+                let is_late = has_filters && began.get_or_insert_with(Instant::now).elapsed() > MAX_READ_TIME;
+                Ok(if self.push(&record)? && !is_late {
+                    ControlFlow::Continue(())
+                } else {
+                    ControlFlow::Break(())
+                })
+            })
         };
         let fetched = leader.fetch(partition, offset, wait, take).await;
-        if fetched.as_ref().is_err_and(|error| error.downcast_ref() == Some(&Refusal::OFFSET_OUT_OF_RANGE)) {
-            ensure!(self.pending.is_empty(), "{} no longer has offset {offset}", self.name);
-            let oldest = starting_offset(&mut leader, partition, StartingPosition::TrimHorizon).await?;
-            (self.next, self.leader_epoch) = (Some(oldest), leader_epoch);
-            return Err(anyhow!("{} no longer has offset {offset}, so it is read from {oldest}", self.name));
+        if next > offset && topic.poller.current_spec().await.is_some() && !self.follow_filters() {
+            self.next = Some(next);
         }
-        fetched?;
-        topic.poller.status.broker_answered();
+        if let Err(error) = fetched {
+            if error.downcast_ref() == Some(&Refusal::OFFSET_OUT_OF_RANGE) {
+                ensure!(self.pending.is_empty(), "{} no longer has offset {offset}", self.name);
+                let oldest = oldest(&mut leader, partition).await?;
+                (self.next, self.leader_epoch) = (Some(oldest), leader_epoch);
+                return Err(anyhow!(
+                    "{} no longer has offset {offset}, so it is read from {oldest}",
+                    self.name
+                ));
+            }
+            let Throttled(time) = error.downcast()?;
+            self.throttled_until = Instant::now() + time.min(KAFKA_MAX_THROTTLE);
+        }
+        topic.poller.status.succeeded(Part::Read(self.partition));
         self.leader = Some((leader, leader_epoch));
         Ok(())
     }
 
-    async fn connect(&self) -> Result<(Connection, i32)> {
-        let topic = &self.topic;
-        let partitions = topic.ask_any(async |broker| broker.partitions(&topic.spec.name).await).await?;
-        let leader =
-            partitions.into_iter().find(|(index, _)| *index == self.partition).and_then(|(_, it)| it);
-        let leader = leader.with_context(|| format!("{} has no leader", self.name))?;
-        Ok((topic.connect(&leader.address).await?, leader.epoch))
+    /// To the latest leader that has been heard of, with its epoch.
+    async fn connect(&mut self) -> Result<(Connection, i32)> {
+        let cluster = &self.topic.cluster;
+        let leader = match self.leader.take() {
+            None => cluster.find_leader(self.partition, self.leader_epoch).await?,
+            Some((mut connection, epoch)) => match cluster.leader_after(self.partition, epoch) {
+                Some(later) => later,
+                None => return connection.follow_credentials().await.map(|()| (connection, epoch)),
+            },
+        };
+        let connection = cluster.connect(&leader.address).await.inspect_err(|_| cluster.prefer_another())?;
+        Ok((connection, leader.epoch))
     }
 
     /// Detects truncation (KIP-320). After an unclean election the leader may have written before `next`, and the lane goes back there.
@@ -164,36 +215,51 @@ impl Lane {
         Ok(end.min(next))
     }
 
-    fn push(&mut self, record: &Record, began: Instant) -> Result<ControlFlow<()>> {
-        if self.topic.poller.filters.pass_record(record.value)? {
+    /// Says whether there is room for another record.
+    fn push(&mut self, record: &Record) -> Result<bool> {
+        if self.filters.pass_record(record.value) {
             let json = self.format.json(record)?;
             self.pending.push(record.offset, &json);
         }
-        // Without filters all work adds to the invoke, which bounds it.
-        let has_filters = !self.topic.poller.spec.mapping.filters.is_empty();
-        let is_enough = self.pending.fills_an_invoke() || has_filters && began.elapsed() > MAX_READ_TIME;
-        Ok(if is_enough { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        Ok(match &self.pending {
+            pending if pending.fills_an_invoke() => false,
+            pending if pending.is_full(&self.topic.poller.spec().mapping) => pending.held.has_spare_room(),
+            pending => pending.is_empty() || pending.held.has_room(),
+        })
     }
 
-    fn note(&self) {
-        if let Some(offset) = self.pending.ids().next().copied().or(self.next) {
-            self.topic.note(self.partition, Position { offset, leader_epoch: self.leader_epoch }, self.end);
+    /// The records after the first `count` are fetched again.
+    fn keep_only(&mut self, count: usize) {
+        if let Some(first) = self.pending.truncate(count) {
+            self.next = self.next.min(Some(first));
+        }
+    }
+
+    /// If the filters have changed, goes back to read the pending records by the new ones, and says so.
+    fn follow_filters(&mut self) -> bool {
+        let before = std::mem::replace(&mut self.filters, self.topic.poller.spec().filters.clone());
+        let have_changed = !Rc::ptr_eq(&before, &self.filters);
+        if have_changed {
+            self.keep_only(0);
+        }
+        have_changed
+    }
+
+    fn note(&mut self) {
+        let Some(next) = self.next else { return };
+        let offset = self.pending.ids().next().map_or(next, |first| next.min(*first));
+        self.topic
+            .note(self.partition, |it| it.done = Some(Position { offset, leader_epoch: self.leader_epoch }));
+        // A record that failed may since have been filtered out, have expired, or have run elsewhere.
+        let is_idle = self.pending.is_empty() && self.leader.is_some() && offset >= self.end;
+        if self.failed.take_if(|failed| *failed != offset).is_some() || is_idle {
+            self.topic.poller.status.succeeded(Part::Run(self.partition));
         }
     }
 }
 
-/// `LATEST` is the end as of the mapping's creation, so that what is sent while the poller starts is not missed.
-async fn starting_offset(
-    leader: &mut Connection,
-    partition: Partition<'_>,
-    start: StartingPosition,
-) -> Result<i64> {
-    let end = leader.offset_at(partition, LATEST).await?.context("the partition has no end")?;
-    let time = match start {
-        StartingPosition::TrimHorizon => EARLIEST,
-        StartingPosition::Latest(unix_ms) | StartingPosition::AtTimestamp(unix_ms) => unix_ms as i64,
-    };
-    Ok(leader.offset_at(partition, time).await?.unwrap_or(end))
+async fn oldest(leader: &mut Connection, partition: Partition<'_>) -> Result<i64> {
+    Ok(leader.offsets_at(&[partition], EARLIEST).await?.first().context("the partition has no start")?.1)
 }
 
 /// The first of a lane's records, while they run.
@@ -210,8 +276,8 @@ struct Item {
 }
 
 impl Delivery for Batch<'_> {
-    /// Whether all of it succeeded.
-    type Outcome = bool;
+    /// How many of its records must run again.
+    type Outcome = usize;
 
     /// No broker hands a partition to another: the shard's claim decides that.
     fn extend_after(&self) -> Duration {
@@ -220,23 +286,23 @@ impl Delivery for Batch<'_> {
 
     async fn extend(&mut self, _: Duration) {}
 
-    async fn settle(self, answer: Answer) -> bool {
+    async fn settle(self, answer: Answer) -> usize {
         let (poller, lane) = (self.lane.topic.poller.clone(), self.lane);
         let offsets: Vec<_> = lane.pending.ids().take(self.count).copied().collect();
         let place =
             |item: Item| offsets.binary_search(&item.offset).ok().filter(|_| item.partition == lane.name);
-        let failures = batch::failures(&answer.outcome, poller.spec.mapping.reports_item_failures, place);
+        let failures = batch::failures(&answer.outcome, poller.spec().mapping.reports_item_failures, place);
         let succeeded =
             failures.as_ref().map_or(0, |places| places.iter().copied().min().unwrap_or(self.count));
         let error = failures.as_ref().err().map_or(batch::SOME_FAILED, String::as_str);
-        poller.status.ran(succeeded, self.count - succeeded, (succeeded < self.count).then_some(error));
         lane.pending.take(succeeded);
         lane.note();
-        succeeded == self.count
+        poller.status.ran(lane.partition, succeeded, self.count - succeeded, error);
+        self.count - succeeded
     }
 
-    async fn release(self, error: InvokeError) -> bool {
-        self.lane.topic.poller.status.not_run(error);
-        false
+    async fn release(self, error: InvokeError) -> usize {
+        self.lane.topic.poller.status.not_run(self.lane.partition, error);
+        self.count
     }
 }

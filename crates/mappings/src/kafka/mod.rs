@@ -4,6 +4,7 @@
 //! rebalance. It only commits offsets under the group's name.
 
 pub mod answers;
+mod cluster;
 pub mod codec;
 mod connection;
 pub mod event;
@@ -11,120 +12,172 @@ mod lane;
 pub mod records;
 mod sasl;
 
-use std::cell::{Cell, RefCell};
+use std::cell::{OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::time::Instant;
 
 use answers::Position;
-use anyhow::{Result, anyhow, ensure};
-use connection::Connection;
-use model::KafkaTopic;
-use rustls::ClientConfig;
+use anyhow::Result;
+use cluster::{Cluster, partitions_of};
+use codec::Refusal;
+use connection::{Connection, LATEST, NONE};
+use model::{KafkaTopic, Offsets, StartingPosition};
 use tokio::time::sleep;
 
-use crate::dial::Address;
+use crate::lanes::LanePermit;
 use crate::poller::{Backoff, Poller};
-use crate::tuning::{KAFKA_COMMIT_INTERVAL, KAFKA_MAX_PARTITIONS, REFRESH_INTERVAL};
+use crate::status::Part;
+use crate::tuning::{KAFKA_COMMIT_INTERVAL, REFRESH_INTERVAL};
 
 /// What a topic's lanes share.
 struct Topic {
     poller: Rc<Poller>,
     spec: KafkaTopic,
-    /// As on Lambda, any credential means TLS.
-    tls: Option<Arc<ClientConfig>>,
-    /// The bootstrap broker that answered last.
-    bootstrap: Cell<usize>,
+    cluster: Cluster,
+    /// For partitions that have no committed offset. One that is not among these starts from its oldest record.
+    starts: OnceCell<Offsets>,
     partitions: RefCell<BTreeMap<i32, Progress>>,
 }
 
 /// Offsets in one partition.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 struct Progress {
     /// Every record before this has succeeded, or was filtered out.
     done: Option<Position>,
     committed: Option<Position>,
     end: i64,
+    end_seen_at: Option<Instant>,
+    has_lane: bool,
+    /// Kept until the lane's last offset has been committed, so that the next poller goes on from there.
+    permit: Option<LanePermit>,
 }
 
 pub async fn poll(poller: Rc<Poller>, spec: KafkaTopic) {
-    let credentials = &poller.spec.credentials;
-    let tls = match (!credentials.is_empty()).then(|| credentials.tls()).transpose() {
-        Ok(tls) => tls,
-        Err(error) => {
-            poller.status.broker_failed(&error);
-            return poller.pause(REFRESH_INTERVAL).await;
-        }
-    };
     let topic = Rc::new(Topic {
         poller: poller.clone(),
+        cluster: Cluster::new(poller.clone(), &spec),
+        starts: spec.ends_at_creation.clone().map_or_else(OnceCell::new, OnceCell::from),
         spec,
-        tls,
-        bootstrap: 0.into(),
         partitions: RefCell::default(),
     });
-    let mut backoff = Backoff::default();
-    while let Err(error) = topic.coordinate(&mut backoff).await {
-        poller.status.broker_failed(&error);
-        if !poller.is_running() && !topic.has_lanes() {
-            break;
+    let coordinate = async {
+        let mut backoff = Backoff::default();
+        while let Err(error) = topic.coordinate(&mut backoff).await {
+            poller.status.broker_failed(Part::Broker, &error);
+            if topic.is_over() {
+                break;
+            }
+            topic.cluster.prefer_another();
+            sleep(backoff.next()).await;
         }
-        sleep(backoff.next()).await;
+    };
+    tokio::join!(coordinate, poller.unless_stopped(topic.watch()));
+}
+
+/// Where each partition ends now. A topic that does not exist yet has none.
+pub async fn ends(poller: Rc<Poller>, spec: KafkaTopic) -> Result<Offsets> {
+    let cluster = Cluster::new(poller, &spec);
+    match cluster.ask_any(async |broker| cluster.metadata(broker).await).await {
+        Err(error) if error.downcast_ref() == Some(&Refusal::UNKNOWN_TOPIC) => Ok(Offsets::new()),
+        metadata => cluster.offsets_at(&partitions_of(&metadata?)?, LATEST).await,
     }
 }
 
 impl Topic {
     /// Starts lanes and commits what they have done, until they have all stopped.
     async fn coordinate(self: &Rc<Self>, backoff: &mut Backoff) -> Result<()> {
-        let address = self.ask_any(async |broker| broker.coordinator(&self.spec.group).await).await?;
-        let mut coordinator = self.connect(&address).await?;
-        let mut refresh_at = Instant::now();
+        let address = self.cluster.ask_any(async |broker| broker.coordinator(&self.spec.group).await).await?;
+        let mut coordinator = self.cluster.connect(&address).await?;
+        let (mut refresh_at, mut all) = (Instant::now(), Vec::new());
         loop {
-            let is_over = !self.poller.is_running() && !self.has_lanes();
+            let is_over = self.is_over();
+            coordinator.follow_credentials().await?;
             self.commit(&mut coordinator).await?;
             if is_over {
                 return Ok(());
             }
-            if self.poller.is_running() && Instant::now() >= refresh_at {
-                // Kafka forgets an offset that has not been committed for a week, if its group has no members.
-                self.partitions.borrow_mut().values_mut().for_each(|progress| progress.committed = None);
-                self.start_lanes(&mut coordinator).await?;
-                (refresh_at, *backoff) = (Instant::now() + REFRESH_INTERVAL, Backoff::default());
+            if self.poller.is_running() {
+                if Instant::now() >= refresh_at {
+                    // Kafka forgets an offset that has not been committed for a week, if its group has no members.
+                    self.partitions.borrow_mut().values_mut().for_each(|progress| progress.committed = None);
+                    all = partitions_of(&self.cluster.metadata(&mut coordinator).await?)?;
+                    refresh_at = Instant::now() + REFRESH_INTERVAL;
+                }
+                self.start_lanes(&mut coordinator, &all).await?;
+                self.poller.status.succeeded(Part::Broker);
+                *backoff = Backoff::default();
             }
             sleep(KAFKA_COMMIT_INTERVAL).await;
         }
     }
 
-    fn has_lanes(self: &Rc<Self>) -> bool {
-        Rc::strong_count(self) > 1
+    fn is_over(&self) -> bool {
+        !self.poller.is_running() && !self.partitions.borrow().values().any(|it| it.has_lane)
     }
 
-    async fn start_lanes(self: &Rc<Self>, coordinator: &mut Connection) -> Result<()> {
-        let all = coordinator.partitions(&self.spec.name).await?;
-        let mut new: Vec<_> = all.into_iter().map(|(index, _)| index).collect();
-        new.retain(|index| !self.partitions.borrow().contains_key(index));
+    /// Finds out what lanes can't: that a leader has been replaced, and how far a partition that is held up has fallen behind.
+    /// A failure here holds nothing up, so it is not shown.
+    async fn watch(&self) {
+        for turn in 0_usize.. {
+            sleep(REFRESH_INTERVAL).await;
+            let is_stale =
+                |it: &Progress| it.end_seen_at.is_none_or(|at| at.elapsed() > REFRESH_INTERVAL / 2);
+            let stale =
+                Vec::from_iter(self.partitions.borrow().iter().filter(|it| is_stale(it.1)).map(|it| *it.0));
+            for (partition, end) in self.cluster.offsets_at(&stale, LATEST).await.unwrap_or_default() {
+                self.note_end(partition, end);
+            }
+            let brokers = self.cluster.brokers();
+            if brokers.len() > 1
+                && let Ok(mut broker) = self.cluster.connect(&brokers[turn % brokers.len()]).await
+            {
+                _ = self.cluster.metadata(&mut broker).await;
+            }
+        }
+    }
+
+    /// For the partitions that have none, in this poller or in one that is finishing its runs.
+    async fn start_lanes(self: &Rc<Self>, coordinator: &mut Connection, all: &[i32]) -> Result<()> {
+        let new = all.iter().filter(|index| !self.partitions.borrow().contains_key(index));
+        let new: Vec<_> =
+            new.filter_map(|&index| Some((index, self.poller.try_take_lane(index, 1)?))).collect();
         if new.is_empty() {
             return Ok(());
         }
-        let count = self.partitions.borrow().len() + new.len();
-        ensure!(
-            count <= KAFKA_MAX_PARTITIONS,
-            "the topic has {count} partitions, and may have {KAFKA_MAX_PARTITIONS}"
-        );
-        let offsets = BTreeMap::from_iter(coordinator.committed(&self.spec, &new).await?);
-        for index in new {
+        let offsets = BTreeMap::from_iter(coordinator.committed(&self.spec, all).await?);
+        if self.starts.get().is_none() {
+            _ = self.starts.set(self.find_starts(all, &offsets).await?);
+        }
+        for (index, permit) in new {
+            let start = || Some(Position { offset: *self.starts.get()?.get(&index)?, leader_epoch: NONE });
             let committed = offsets.get(&index).copied();
-            if self
-                .partitions
-                .borrow_mut()
-                .insert(index, Progress { done: committed, committed, end: 0 })
-                .is_none()
-            {
-                self.poller.spawn(lane::run(self.clone(), index, committed));
-            }
+            let (done, permit) = (committed.or_else(start), Some(permit));
+            let progress = Progress { done, committed, has_lane: true, permit, ..Progress::default() };
+            self.partitions.borrow_mut().insert(index, progress);
+            let topic = self.clone();
+            self.poller.spawn(async move {
+                lane::run(topic.clone(), index, done).await;
+                topic.partitions.borrow_mut().entry(index).or_default().has_lane = false;
+            });
         }
         Ok(())
+    }
+
+    /// A `LATEST` mapping comes here if its topic's ends were not stored with it. All that it finds is committed in one call, so
+    /// a partition that lacks an offset beside others that have one was added later.
+    async fn find_starts(&self, all: &[i32], committed: &BTreeMap<i32, Position>) -> Result<Offsets> {
+        let unix_ms = match self.spec.start {
+            StartingPosition::Latest(unix_ms) if committed.is_empty() => unix_ms,
+            StartingPosition::AtTimestamp(unix_ms) => unix_ms,
+            StartingPosition::Latest(_) | StartingPosition::TrimHorizon => return Ok(Offsets::new()),
+        };
+        let wanted: Vec<_> = all.iter().copied().filter(|index| !committed.contains_key(index)).collect();
+        let mut starts = self.cluster.offsets_at(&wanted, LATEST).await?;
+        for (index, offset) in self.cluster.offsets_at(&wanted, unix_ms as i64).await? {
+            starts.entry(index).and_modify(|end| *end = offset.min(*end));
+        }
+        Ok(starts)
     }
 
     async fn commit(&self, coordinator: &mut Connection) -> Result<()> {
@@ -144,33 +197,21 @@ impl Topic {
         for (index, offset) in noted {
             self.partitions.borrow_mut().entry(index).or_default().committed = Some(offset);
         }
+        for progress in self.partitions.borrow_mut().values_mut() {
+            progress.permit.take_if(|_| !progress.has_lane && progress.done == progress.committed);
+        }
         Ok(())
     }
 
-    fn note(&self, partition: i32, done: Position, end: i64) {
+    fn note_end(&self, partition: i32, end: i64) {
+        self.note(partition, |it| (it.end, it.end_seen_at) = (end, Some(Instant::now())));
+    }
+
+    fn note(&self, partition: i32, change: impl FnOnce(&mut Progress)) {
         let mut partitions = self.partitions.borrow_mut();
-        let progress = partitions.entry(partition).or_default();
-        (progress.done, progress.end) = (Some(done), end);
+        change(partitions.entry(partition).or_default());
         let lag =
             |it: &Progress| it.end.saturating_sub(it.done.map_or(it.end, |done| done.offset)).max(0) as u64;
         self.poller.status.set_lag(partitions.values().map(lag).fold(0, u64::saturating_add));
-    }
-
-    async fn connect(&self, address: &Address) -> Result<Connection> {
-        Connection::open(&self.poller, address, self.tls.as_ref()).await
-    }
-
-    /// Tries each bootstrap broker once.
-    async fn ask_any<T>(&self, ask: impl AsyncFn(&mut Connection) -> Result<T>) -> Result<T> {
-        let (brokers, first) = (&self.spec.brokers, self.bootstrap.get());
-        let mut answer = Err(anyhow!("there is no bootstrap broker"));
-        for index in (first..first + brokers.len()).map(|index| index % brokers.len()) {
-            answer = async { ask(&mut self.connect(&Address::parse(&brokers[index])?).await?).await }.await;
-            if answer.is_ok() {
-                self.bootstrap.set(index);
-                break;
-            }
-        }
-        answer
     }
 }

@@ -3,24 +3,25 @@
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use http::header::{CONTENT_TYPE, HOST};
-use http::{Request, Uri};
+use http::{Request, StatusCode, Uri};
 use http_body_util::{BodyExt, Full};
 use hyper::client::conn::http1::{SendRequest, handshake};
 use hyper_util::rt::TokioIo;
-use model::{BrokerAccess, KeyPair, Mapping, SqsQueue};
-use rustls::ClientConfig;
+use model::{BrokerAccess, KeyPair, Mapping, MappingSource, SqsQueue};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use sigv4::Signer;
 
+use crate::access::Credentials;
 use crate::dial::{Address, dial, within};
 use crate::poller::Poller;
+use crate::spec::Spec;
 use crate::tuning::{MAX_ANSWER_BYTES, MAX_ERROR_CHARS, SQS_MAX_VALUES};
 
 pub fn endpoint(queue: &SqsQueue, mapping: &Mapping) -> Result<(Uri, Address)> {
@@ -42,40 +43,65 @@ pub fn endpoint(queue: &SqsQueue, mapping: &Mapping) -> Result<(Uri, Address)> {
     })
 }
 
-pub struct Server {
+/// An answer whose status is not a success, with the start of its body.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}: {1}")]
+pub struct Refusal(StatusCode, String);
+
+impl Refusal {
+    /// Whether the same call would only be refused again. SQS gives 400 or 403 for throttling too.
+    pub fn is_final(error: &anyhow::Error) -> bool {
+        error.downcast_ref().is_some_and(|Self(status, body)| {
+            matches!(status.as_u16(), 400..=405) && !body.contains("Throttl")
+        })
+    }
+}
+
+pub struct Client {
+    poller: Rc<Poller>,
+    connection: Option<Connection>,
+    /// When the first byte of the last answer came.
+    pub answered_at: Instant,
+}
+
+struct Connection {
+    sender: SendRequest<Full<Bytes>>,
     uri: Uri,
     address: Address,
-    tls: Option<Arc<ClientConfig>>,
+    credentials: Rc<Credentials>,
     signer: Option<Signer>,
 }
 
-impl Server {
-    pub fn new(poller: &Poller, queue: &SqsQueue) -> Result<Self> {
-        let ((uri, address), credentials) =
-            (endpoint(queue, &poller.spec.mapping)?, &poller.spec.credentials);
+impl Client {
+    pub fn new(poller: Rc<Poller>) -> Self {
+        Self { poller, connection: None, answered_at: Instant::now() }
+    }
+
+    async fn connect(&self) -> Result<Connection> {
+        let Spec { mapping, credentials, .. } = &*self.poller.access();
+        let MappingSource::Sqs(queue) = &mapping.source else { bail!("the mapping has no queue") };
+        let (uri, address) = endpoint(queue, mapping)?;
         let signer = credentials.login.as_ref().map(|(_, login)| {
             let key =
                 KeyPair { access_key_id: login.username.clone(), secret_access_key: login.password.clone() };
             Signer::new(&key, &queue.region).for_service("sqs")
         });
         let tls = (uri.scheme_str() == Some("https")).then(|| credentials.tls()).transpose()?;
-        Ok(Self { uri, address, tls, signer })
-    }
-}
-
-pub struct Client {
-    poller: Rc<Poller>,
-    server: Rc<Server>,
-    connection: Option<SendRequest<Full<Bytes>>>,
-}
-
-impl Client {
-    pub fn new(poller: Rc<Poller>, server: Rc<Server>) -> Self {
-        Self { poller, server, connection: None }
+        let (sender, driver) =
+            handshake(TokioIo::new(dial(&self.poller, &address, tls.as_ref()).await?)).await?;
+        self.poller.spawn(async move { _ = driver.await });
+        Ok(Connection { sender, uri, address, credentials: credentials.clone(), signer })
     }
 
     pub async fn call<T: DeserializeOwned>(&mut self, operation: &str, body: &Value) -> Result<T> {
-        let Server { uri, address, tls, signer } = &*self.server;
+        let is_usable = |it: &Connection| {
+            !it.sender.is_closed() && Rc::ptr_eq(&it.credentials, &self.poller.access().credentials)
+        };
+        let mut connection = match self.connection.take().filter(is_usable) {
+            Some(connection) => connection,
+            None => self.connect().await?,
+        };
+        let Connection { sender, uri, address, signer, .. } = &mut connection;
         let body = Bytes::from(body.to_string());
         let mut request = Request::post(uri.path())
             .header(HOST, uri.authority().map_or("", |it| it.as_str()))
@@ -84,36 +110,27 @@ impl Client {
             .body(Full::new(body.clone()))?;
         signer.iter().for_each(|signer| signer.sign(&mut request, &body));
 
-        let mut connection = match self.connection.take().filter(|it| !it.is_closed()) {
-            Some(connection) => connection,
-            None => {
-                let stream = dial(&self.poller, address, tls.as_ref()).await?;
-                let (connection, driver) = handshake(TokioIo::new(stream)).await?;
-                self.poller.spawn(async move { _ = driver.await });
-                connection
-            }
-        };
         let mut held = self.poller.budget.hold();
         let exchange = async {
-            connection.ready().await?;
-            let (head, mut frames) = connection.send_request(request).await?.into_parts();
-            let mut answer = Vec::new();
-            while let Some(frame) = frames.frame().await {
-                let data = frame?.into_data().unwrap_or_default();
+            let ask = async {
+                sender.ready().await?;
+                Ok(sender.send_request(request).await?.into_parts())
+            };
+            let ((head, mut frames), mut answer) = (within(ask).await?, Vec::new());
+            self.answered_at = Instant::now();
+            while let Some(frame) = within(async { Ok(frames.frame().await.transpose()?) }).await? {
+                let data = frame.into_data().unwrap_or_default();
                 ensure!(answer.len() + data.len() <= MAX_ANSWER_BYTES, "its answer is too long");
                 held.grow(data.len())?;
                 answer.extend_from_slice(&data);
             }
             if !head.status.is_success() {
-                bail!(
-                    "{}: {}",
-                    head.status,
-                    String::from_utf8_lossy(&answer[..answer.len().min(MAX_ERROR_CHARS)])
-                );
+                let start = String::from_utf8_lossy(&answer[..answer.len().min(MAX_ERROR_CHARS)]);
+                bail!(Refusal(head.status, start.into()));
             }
             parse(&answer)
         };
-        let answer = within(exchange).await.with_context(|| format!("{operation} at {address}"))?;
+        let answer = exchange.await.with_context(|| format!("{operation} at {address}"))?;
         self.connection = Some(connection);
         Ok(answer)
     }
@@ -186,5 +203,8 @@ pub struct Results {
 #[derive(Deserialize)]
 #[serde(rename_all = "PascalCase")]
 pub struct Failure {
+    pub id: String,
     pub code: String,
+    #[serde(default)]
+    pub sender_fault: bool,
 }

@@ -4,28 +4,36 @@ use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, bail, ensure};
-use event_source::Delivery;
+use anyhow::{Result, anyhow, ensure};
+use event_source::{Delivery, extending};
 use model::{Answer, InvokeError};
 use serde::Serialize;
 use serde_json::{Value, json};
+use tokio::time::sleep;
 
-use super::client::{Client, Message, Received, Results};
+use super::client::{Client, Message, Received, Refusal, Results};
 use super::{MAX_VISIBILITY_S, Queue};
 use crate::batch::{self, MAX_RECORDS_BYTES, Pending};
-use crate::filter;
+use crate::lanes::LanePermit;
 use crate::poller::Backoff;
-use crate::tuning::{SQS_LONG_POLL_S, SQS_MIN_HOLD, SQS_RECEIVERS};
+use crate::status::Part;
+use crate::tuning::{
+    DRAIN_TIMEOUT, REFRESH_INTERVAL, SQS_LONG_POLL_S, SQS_MAX_RETRY_TIME, SQS_MIN_HOLD, SQS_MIN_RETRY_TIME,
+};
 
 /// SQS's limit on the messages of one call.
 const AT_ONCE: usize = 10;
-const DELETE_TRIES: u32 = 3;
 
 pub struct Lane {
     queue: Rc<Queue>,
+    permit: LanePermit,
     client: Client,
     pending: Pending<Receipt>,
-    /// When the first of those messages can be received by another.
+    /// The handles of messages that wait for the filters to be confirmed.
+    unfiltered: Vec<String>,
+    /// When the first of all those messages was asked for.
+    received_at: Instant,
+    /// When it can be received by another.
     hidden_until: Instant,
     /// Whether they are hidden for other than the queue's own visibility timeout.
     is_extended: bool,
@@ -52,13 +60,15 @@ struct Record<'a> {
 impl Lane {
     /// Unless the mapping has all that it may.
     pub fn start(queue: &Rc<Queue>) {
-        if queue.lanes.get() < queue.max_lanes {
-            queue.lanes.update(|lanes| lanes + 1);
+        if let Some(permit) = queue.poller.try_take_lane(0, queue.max_lanes()) {
             queue.receivers.update(|receivers| receivers + 1);
             let lane = Self {
                 queue: queue.clone(),
-                client: Client::new(queue.poller.clone(), queue.server.clone()),
-                pending: Pending::new(queue.poller.budget.hold()),
+                permit,
+                client: Client::new(queue.poller.clone()),
+                pending: queue.poller.pending(),
+                unfiltered: Vec::new(),
+                received_at: Instant::now(),
                 hidden_until: Instant::now(),
                 is_extended: false,
             };
@@ -70,64 +80,85 @@ impl Lane {
         let (queue, mut backoff) = (self.queue.clone(), Backoff::default());
         let poller = &queue.poller;
         loop {
-            poller.unless_stopped(poller.budget.until_room()).await;
+            poller.until_room(&self.pending.held).await;
             match self.gather().await {
                 Ok(()) => backoff = Backoff::default(),
-                Err(error) => poller.status.broker_failed(&error),
+                Err(error) => poller.status.broker_failed(Part::Read(0), &error),
             }
             let is_idle = self.pending.is_empty();
-            if is_idle && queue.receivers.get() == 1 && poller.is_running() {
+            if is_idle && queue.receivers.get() == 1 && self.may_receive() {
                 // A server may fail, or ignore the time that it was told to wait.
                 poller.pause(backoff.next()).await;
                 continue;
             }
             queue.receivers.update(|receivers| receivers - 1);
             if !is_idle && poller.is_running() {
-                let wanted = if self.pending.is_full(&poller.spec.mapping) { SQS_RECEIVERS } else { 1 };
+                let wanted = if self.pending.is_full(&poller.spec().mapping) {
+                    queue.wanted_receivers.get()
+                } else {
+                    1
+                };
                 (queue.receivers.get()..wanted).take(2).for_each(|_| Self::start(&queue));
             }
             self.run_pending().await;
-            if !poller.is_running() || queue.receivers.get() >= if is_idle { 1 } else { 2 * SQS_RECEIVERS } {
+            if !self.may_receive()
+                || queue.receivers.get() >= if is_idle { 1 } else { 2 * queue.wanted_receivers.get() }
+            {
                 break;
             }
             queue.receivers.update(|receivers| receivers + 1);
         }
-        queue.lanes.update(|lanes| lanes - 1);
+    }
+
+    fn may_receive(&self) -> bool {
+        self.queue.poller.is_running() && self.permit.is_within(self.queue.max_lanes())
     }
 
     /// Until the batch is full, or its window has passed since its first message.
     async fn gather(&mut self) -> Result<()> {
-        let poller = self.queue.poller.clone();
-        let (mapping, mut closes) = (&poller.spec.mapping, None::<Instant>);
-        let window = Duration::from_secs(mapping.window_s.into());
-        while poller.is_running() {
-            let left = closes.map(|closes| closes.saturating_duration_since(Instant::now()));
+        let (poller, mut opened) = (self.queue.poller.clone(), None::<Instant>);
+        let window = || Duration::from_secs(poller.spec().mapping.window_s.into());
+        while self.may_receive() && !self.pending.is_full(&poller.spec().mapping) {
+            let left = opened.map(|opened| window().saturating_sub(opened.elapsed()));
             let wait_s =
                 left.map_or(SQS_LONG_POLL_S, |left| (left.as_secs_f64().ceil() as u64).min(SQS_LONG_POLL_S));
-            let count = self.receive(wait_s, self.queue.visibility.get().max(SQS_MIN_HOLD) + window).await?;
+            // The window may have been made longer.
+            if let Some(left) = left.filter(|left| self.time_hidden() < *left + SQS_MIN_HOLD / 2) {
+                self.extend(left + self.hold()).await;
+            }
+            let count = self.receive(wait_s, self.hold() + window()).await?;
             if self.pending.is_empty() {
                 if count == 0 {
                     break;
                 }
                 continue;
             }
-            let closes = *closes.get_or_insert(Instant::now() + window);
-            if self.pending.is_full(mapping) || Instant::now() >= closes || !poller.budget.has_room() {
+            if opened.get_or_insert_with(Instant::now).elapsed() >= window() || !self.pending.held.has_room()
+            {
                 break;
             }
         }
         Ok(())
     }
 
+    /// For how long a message is hidden at a time. Over a slow link, much of that passes on its way here.
+    fn hold(&self) -> Duration {
+        let on_its_way = Duration::from_secs((2 * self.queue.transfer_time.get()).as_secs());
+        self.queue.visibility.get().max(SQS_MIN_HOLD) + on_its_way
+    }
+
     /// Returns how many messages came, filtered out or not.
     async fn receive(&mut self, wait_s: u64, hold: Duration) -> Result<usize> {
         let (queue, asked) = (self.queue.clone(), Instant::now());
-        let wanted = (queue.poller.spec.mapping.batch_size as usize - self.pending.len()).min(AT_ONCE);
+        let wanted = (queue.poller.spec().mapping.batch_size as usize)
+            .saturating_sub(self.pending.len())
+            .clamp(1, AT_ONCE);
+        let hold = hold.min(Duration::from_secs(MAX_VISIBILITY_S));
         let request = json!({
             "QueueUrl": queue.url,
             "MaxNumberOfMessages": wanted,
             "WaitTimeSeconds": wait_s,
-            "VisibilityTimeout": hold.as_secs().min(MAX_VISIBILITY_S),
+            "VisibilityTimeout": hold.as_secs(),
             "AttributeNames": ["All"],
             "MessageAttributeNames": ["All"],
         });
@@ -135,102 +166,180 @@ impl Lane {
             self.client.call::<Received>("ReceiveMessage", &request).await?.messages.unwrap_or_default();
         let count = messages.len();
         ensure!(count <= wanted, "the queue sent more messages than it was asked for");
-        queue.poller.status.broker_answered();
+        queue.poller.status.succeeded(Part::Read(0));
         if self.pending.is_empty() {
             // This process may have been paused with the answer on its way.
-            self.hidden_until = Instant::now().min(asked + Duration::from_secs(wait_s)) + hold;
-            self.is_extended = hold != queue.visibility.get();
+            self.hidden_until = self.client.answered_at.min(asked + Duration::from_secs(wait_s)) + hold;
+            (self.received_at, self.is_extended) = (asked, hold != queue.visibility.get());
         }
-        let mut unwanted = Vec::new();
-        for message in messages {
-            let (event_source_arn, aws_region) = (&*queue.arn, &*queue.name.region);
-            let record = Record { message: &message, event_source: "aws:sqs", event_source_arn, aws_region };
-            let json = serde_json::to_string(&record)?;
-            let passes = queue.poller.filters.pass(message.body.len(), || {
-                let mut seen = json!(record);
-                seen["body"] = filter::body(&message.body);
-                seen
-            })?;
-            let group = message.attributes.get("MessageGroupId").filter(|_| queue.name.is_fifo()).cloned();
-            let receipt = Receipt { id: message.message_id, handle: message.receipt_handle, group };
-            match passes {
-                true if json.len() < MAX_RECORDS_BYTES => self.pending.push(receipt, &json),
-                true => bail!("message {} is too large for an invoke", receipt.id),
-                false => unwanted.push(receipt),
-            }
-        }
-        // A stopped mapping's filters may have been replaced.
-        match queue.poller.is_running() {
-            true => self.delete(&unwanted).await,
-            false => _ = self.hide(handles(&unwanted), Duration::ZERO).await,
+        if count > 0 {
+            queue.note_transfer(self.client.answered_at.elapsed());
+            self.filter(messages).await?;
         }
         Ok(count)
     }
 
-    /// A batch whose function has no room waits here, hidden, so that it uses up none of the queue's receives.
+    /// Adds the messages that pass to the batch, and deletes the others.
+    async fn filter(&mut self, messages: Vec<Message>) -> Result<()> {
+        let (queue, mut unwanted, mut too_large) = (self.queue.clone(), Vec::new(), None);
+        let mut held = queue.poller.budget.hold();
+        held.set(messages.iter().map(|it| it.body.len()).sum());
+        self.unfiltered = messages.iter().map(|it| it.receipt_handle.clone()).collect();
+        let spec = self.keep_hidden(queue.poller.current_spec()).await;
+        let unfiltered = std::mem::take(&mut self.unfiltered);
+        let Some(spec) = spec else {
+            self.give_back(unfiltered).await;
+            return Ok(());
+        };
+        for message in messages {
+            let (event_source_arn, aws_region) = (&*queue.arn, &*queue.name.region);
+            let record = Record { message: &message, event_source: "aws:sqs", event_source_arn, aws_region };
+            let json = serde_json::to_string(&record)?;
+            let group = message.attributes.get("MessageGroupId").filter(|_| queue.name.is_fifo()).cloned();
+            let receipt = Receipt { id: message.message_id, handle: message.receipt_handle, group };
+            match spec.filters.pass_message(&json, &message.body) {
+                false => unwanted.push(receipt.handle),
+                true if json.len() >= MAX_RECORDS_BYTES => too_large = Some(receipt.id),
+                // It must not overtake that one.
+                true if too_large.is_some() && queue.name.is_fifo() => {}
+                true => self.pending.push(receipt, &json),
+            }
+        }
+        drop(held);
+        self.change(unwanted, Change::Delete).await;
+        too_large.map_or(Ok(()), |id| Err(anyhow!("message {id} is too large for an invoke")))
+    }
+
+    /// Giving a message back uses up one of its receives. So a batch whose function has no room waits here, hidden, and a
+    /// lane whose poller has stopped still runs what it holds.
     async fn run_pending(&mut self) {
-        let (poller, mut backoff) = (self.queue.poller.clone(), Backoff::default());
-        while !self.pending.is_empty() && poller.is_running() && Instant::now() < self.hidden_until {
-            let (event, count) = self.pending.event(&poller.spec.mapping, r#"{"Records":"#, "}");
-            if let Err(error) = poller.deliver(event, Batch { lane: self, count }).await {
-                poller.status.not_run(error);
-                let wait = backoff.next();
-                if self.hidden_until < Instant::now() + wait + SQS_MIN_HOLD {
-                    self.extend(wait + self.queue.visibility.get().max(SQS_MIN_HOLD)).await;
+        let (poller, mut backoff, mut failing_since) = (self.queue.poller.clone(), Backoff::default(), None);
+        while !self.pending.is_empty() {
+            let Some(admission) = self.keep_hidden(poller.admit()).await else { break };
+            // Another may have received them too. In a standard queue that costs a repeat, where letting go may cost their only run.
+            if self.time_hidden().is_zero() && (self.queue.name.is_fifo() || !poller.is_running()) {
+                break;
+            }
+            let (event, count) = self.pending.event(&poller.spec().mapping, r#"{"Records":"#, "}");
+            if let Err(error) = poller.deliver(admission, event, Batch { lane: self, count }).await {
+                poller.status.not_run(0, error);
+                let is_throttled = matches!(error, InvokeError::FunctionAtLimit | InvokeError::TenantAtLimit);
+                if !is_throttled
+                    && !poller.is_running()
+                    && failing_since.get_or_insert_with(Instant::now).elapsed() >= DRAIN_TIMEOUT
+                {
+                    break;
                 }
-                poller.pause(wait).await;
+                self.keep_hidden(sleep(backoff.next())).await;
             }
         }
         let left = self.pending.take(self.pending.len());
-        if Instant::now() < self.hidden_until {
-            self.hide(handles(&left), Duration::ZERO).await;
+        self.give_back(handles(&left)).await;
+    }
+
+    async fn keep_hidden<T>(&mut self, wait: impl Future<Output = T>) -> T {
+        let time = self.hold();
+        extending(&mut Batch { lane: self, count: 0 }, time, wait).await
+    }
+
+    fn time_hidden(&self) -> Duration {
+        self.hidden_until.saturating_duration_since(Instant::now())
+    }
+
+    fn extend_after(&self) -> Duration {
+        // What has become visible may be another's by now.
+        if self.time_hidden().is_zero() {
+            Duration::MAX
+        } else {
+            (self.time_hidden() / 2).max(SQS_MIN_HOLD / 10)
         }
     }
 
     async fn extend(&mut self, time: Duration) {
-        let (until, handles) = (Instant::now() + time, handles(self.pending.ids()));
+        let (until, handles) =
+            (Instant::now() + time, [handles(self.pending.ids()), self.unfiltered.clone()].concat());
         self.is_extended = true;
-        if self.hide(handles, time).await {
+        if self.change(handles, Change::Hide(time)).await {
             self.hidden_until = until;
         }
     }
 
-    /// From now, for this long. Says whether that worked.
-    async fn hide(&mut self, handles: Vec<String>, time: Duration) -> bool {
-        let seconds = (time.as_secs_f64().ceil() as u64).min(MAX_VISIBILITY_S);
-        for some in handles.chunks(AT_ONCE) {
-            let entry = json!({ "VisibilityTimeout": seconds });
-            if let Err(error) = self.change("ChangeMessageVisibilityBatch", some, &entry).await {
-                self.queue.poller.status.broker_failed(&error);
-                return false;
-            }
+    async fn give_back(&mut self, handles: Vec<String>) {
+        if !self.time_hidden().is_zero() {
+            self.change(handles, Change::Hide(Duration::ZERO)).await;
         }
-        true
     }
 
-    /// What can't be deleted runs again.
-    async fn delete(&mut self, receipts: &[Receipt]) {
-        for some in handles(receipts).chunks(AT_ONCE) {
-            let (mut backoff, mut retries) = (Backoff::default(), 1..DELETE_TRIES);
-            while let Err(error) = self.change("DeleteMessageBatch", some, &json!({})).await {
-                if retries.next().is_none() {
-                    return self.queue.poller.status.broker_failed(&error);
+    /// Each message succeeds or fails alone. Says whether any has succeeded, and none is left that still could.
+    async fn change(&mut self, mut handles: Vec<String>, change: Change) -> bool {
+        let (poller, mut backoff) = (self.queue.poller.clone(), Backoff::default());
+        let retry_until = Instant::now() + self.time_hidden().clamp(SQS_MIN_RETRY_TIME, SQS_MAX_RETRY_TIME);
+        let report = |error: &anyhow::Error| {
+            poller.status.failed(Part::Receipts, &format!("{error:#}"), Some(2 * REFRESH_INTERVAL))
+        };
+        let (count, mut changed) = (handles.len(), 0);
+        while !handles.is_empty() {
+            let some: Vec<_> = handles.drain(..handles.len().min(AT_ONCE)).collect();
+            let again = match self.call(&some, change).await {
+                Ok(Results { failed }) => {
+                    let failed = failed.unwrap_or_default();
+                    changed += some.len().saturating_sub(failed.len());
+                    failed.first().inspect(|it| report(&anyhow!("{}: {}", change.operation(), it.code)));
+                    let may_succeed =
+                        |index: usize| failed.iter().any(|it| !it.sender_fault && it.id == index.to_string());
+                    some.into_iter()
+                        .enumerate()
+                        .filter(|(index, _)| may_succeed(*index))
+                        .map(|(_, it)| it)
+                        .collect()
                 }
-                tokio::time::sleep(backoff.next()).await;
+                Err(error) => {
+                    metrics::counter!("lanternfish_mapping_broker_errors_total").increment(1);
+                    report(&error);
+                    if Refusal::is_final(&error) { Vec::new() } else { some }
+                }
+            };
+            if !again.is_empty() {
+                let Some(left) = retry_until.checked_duration_since(Instant::now()) else { return false };
+                sleep(backoff.next().min(left)).await;
+                handles.splice(..0, again);
             }
         }
+        if changed > 0 && changed == count {
+            poller.status.succeeded(Part::Receipts);
+        }
+        changed > 0
     }
 
-    async fn change(&mut self, operation: &str, handles: &[String], common: &Value) -> Result<()> {
+    async fn call(&mut self, handles: &[String], change: Change) -> Result<Results> {
+        // SQS's limit counts from the receive.
+        let most_s = MAX_VISIBILITY_S.saturating_sub(self.received_at.elapsed().as_secs() + 2);
         let entry = |(index, handle): (usize, &String)| {
-            let mut entry = common.clone();
-            (entry["Id"], entry["ReceiptHandle"]) = (index.to_string().into(), handle.as_str().into());
+            let mut entry = json!({ "Id": index.to_string(), "ReceiptHandle": handle });
+            if let Change::Hide(time) = change {
+                entry["VisibilityTimeout"] = (time.as_secs_f64().ceil() as u64).min(most_s).into();
+            }
             entry
         };
         let entries = Value::from_iter(handles.iter().enumerate().map(entry));
-        let request = json!({ "QueueUrl": self.queue.url, "Entries": entries });
-        let failed = self.client.call::<Results>(operation, &request).await?.failed.unwrap_or_default();
-        failed.first().map_or(Ok(()), |failure| Err(anyhow!("{operation}: {}", failure.code)))
+        self.client.call(change.operation(), &json!({ "QueueUrl": self.queue.url, "Entries": entries })).await
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Change {
+    /// What can't be deleted runs again.
+    Delete,
+    /// From now, for this long.
+    Hide(Duration),
+}
+
+impl Change {
+    fn operation(self) -> &'static str {
+        match self {
+            Self::Delete => "DeleteMessageBatch",
+            Self::Hide(_) => "ChangeMessageVisibilityBatch",
+        }
     }
 }
 
@@ -248,7 +357,7 @@ impl Delivery for Batch<'_> {
     type Outcome = Result<(), InvokeError>;
 
     fn extend_after(&self) -> Duration {
-        self.lane.hidden_until.saturating_duration_since(Instant::now()) / 2
+        self.lane.extend_after()
     }
 
     async fn extend(&mut self, time: Duration) {
@@ -261,7 +370,7 @@ impl Delivery for Batch<'_> {
         let ran = lane.pending.take(self.count);
         let places: HashMap<_, _> =
             ran.iter().enumerate().map(|(place, it)| (it.id.as_str(), place)).collect();
-        let reports_items = poller.spec.mapping.reports_item_failures;
+        let reports_items = poller.spec().mapping.reports_item_failures;
         let failures =
             batch::failures(&answer.outcome, reports_items, |id: String| places.get(&*id).copied());
         let failed_ids: Option<HashSet<_>> =
@@ -277,13 +386,18 @@ impl Delivery for Batch<'_> {
         };
         let (mut failed, succeeded): (Vec<_>, Vec<_>) = ran.into_iter().partition(has_failed);
         let error = failures.as_ref().err().map_or(batch::SOME_FAILED, String::as_str);
-        poller.status.ran(succeeded.len(), failed.len(), (!failed.is_empty()).then_some(error));
+        poller.status.ran(0, succeeded.len(), failed.len(), error);
+        // A group that fails is held up, however the others do, unless the queue dead-letters its message.
+        let part = |group: &String| Part::FifoGroup(crc32c::crc32c(group.as_bytes()) as u8);
+        succeeded.iter().flat_map(|it| &it.group).for_each(|group| poller.status.succeeded(part(group)));
+        let until_retried = lane.hold() + lane.received_at.elapsed() + REFRESH_INTERVAL;
+        failed_groups.iter().for_each(|group| poller.status.failed(part(group), error, Some(until_retried)));
         if !failed_groups.is_empty() {
             failed.extend(lane.pending.take(lane.pending.len()));
         }
-        lane.delete(&succeeded).await;
+        lane.change(handles(&succeeded), Change::Delete).await;
         if lane.is_extended && Instant::now() < lane.hidden_until {
-            lane.hide(handles(&failed), lane.queue.visibility.get()).await;
+            lane.change(handles(&failed), Change::Hide(lane.queue.visibility.get())).await;
         }
         Ok(())
     }

@@ -12,14 +12,17 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 pub use client::endpoint;
-use client::{Client, Server};
+use client::{Client, Refusal};
 use lane::Lane;
 use model::SqsQueue;
 use serde::Deserialize;
 use serde_json::json;
 
 use crate::poller::{Backoff, Poller};
-use crate::tuning::{REFRESH_INTERVAL, SQS_DEFAULT_CONCURRENCY};
+use crate::status::Part;
+use crate::tuning::{
+    REFRESH_INTERVAL, REVIEW_INTERVAL, SQS_DEFAULT_CONCURRENCY, SQS_RECEIVERS, SQS_SLOW_TRANSFER,
+};
 
 /// SQS's own limit.
 const MAX_VISIBILITY_S: u64 = 12 * 3600;
@@ -27,15 +30,16 @@ const MAX_VISIBILITY_S: u64 = 12 * 3600;
 /// What a queue's lanes share.
 struct Queue {
     poller: Rc<Poller>,
-    server: Rc<Server>,
     name: SqsQueue,
     arn: String,
     url: String,
     visibility: Cell<Duration>,
-    max_lanes: u32,
-    lanes: Cell<u32>,
     /// The lanes that are gathering a batch.
     receivers: Cell<u32>,
+    /// How many the link to the queue can keep busy. With more, messages would become visible again while on their way.
+    wanted_receivers: Cell<u32>,
+    /// How long the last answer with messages took, from its first byte to its last.
+    transfer_time: Cell<Duration>,
 }
 
 #[derive(Deserialize)]
@@ -53,46 +57,72 @@ struct Described {
 pub async fn poll(poller: Rc<Poller>, name: SqsQueue) {
     let mut backoff = Backoff::default();
     while let Some(Err(error)) = poller.unless_stopped(open_and_watch(&poller, &name)).await {
-        poller.status.broker_failed(&error);
+        poller.status.broker_failed(Part::Broker, &error);
         poller.pause(backoff.next()).await;
     }
 }
 
 /// Fails only before the first lane has started.
 async fn open_and_watch(poller: &Rc<Poller>, name: &SqsQueue) -> Result<()> {
-    let server = Rc::new(Server::new(poller, name)?);
-    let mut client = Client::new(poller.clone(), server.clone());
+    let mut client = Client::new(poller.clone());
     let request = json!({ "QueueName": name.name, "QueueOwnerAWSAccountId": name.account });
-    let Found { queue_url } = client.call("GetQueueUrl", &request).await?;
-    anyhow::ensure!(queue_url.len() <= 2048, "the queue's URL is too long");
+    let url = match client.call("GetQueueUrl", &request).await {
+        Ok(Found { queue_url }) => queue_url,
+        // Lambda's own policy for SQS does not allow the call. The next call shows any other cause.
+        Err(error) if Refusal::is_final(&error) => {
+            let server = endpoint(name, &poller.access().mapping)?.0.to_string();
+            format!("{}/{}/{}", server.trim_end_matches('/'), name.account, name.name)
+        }
+        Err(error) => return Err(error),
+    };
+    anyhow::ensure!(url.len() <= 2048, "the queue's URL is too long");
     let queue = Rc::new(Queue {
         poller: poller.clone(),
-        server,
         name: name.clone(),
         arn: name.arn(),
-        url: queue_url,
+        url,
         visibility: Cell::default(),
-        max_lanes: poller
-            .spec
-            .mapping
-            .max_concurrency
-            .unwrap_or(SQS_DEFAULT_CONCURRENCY)
-            .min(poller.spec.room),
-        lanes: Cell::new(0),
         receivers: Cell::new(0),
+        wanted_receivers: Cell::new(1),
+        transfer_time: Cell::default(),
     });
     queue.refresh(&mut client).await?;
-    poller.status.broker_answered();
-    Lane::start(&queue);
-    loop {
-        tokio::time::sleep(REFRESH_INTERVAL).await;
-        if let Err(error) = queue.refresh(&mut client).await {
-            poller.status.broker_failed(&error);
+    // Lanes start one another, but a limit may be raised, or an earlier poller's lanes end, while none is receiving.
+    let keep_receiving = async {
+        loop {
+            if queue.receivers.get() == 0 {
+                Lane::start(&queue);
+            }
+            tokio::time::sleep(4 * REVIEW_INTERVAL).await;
         }
+    };
+    let watch = async {
+        loop {
+            tokio::time::sleep(REFRESH_INTERVAL).await;
+            if let Err(error) = queue.refresh(&mut client).await {
+                poller.status.broker_failed(Part::Broker, &error);
+            }
+        }
+    };
+    tokio::select! {
+        never = keep_receiving => never,
+        never = watch => never,
     }
 }
 
 impl Queue {
+    fn max_lanes(&self) -> u32 {
+        let spec = self.poller.spec();
+        spec.mapping.max_concurrency.unwrap_or(SQS_DEFAULT_CONCURRENCY).min(spec.room)
+    }
+
+    /// Additive increase and multiplicative decrease, as in TCP.
+    fn note_transfer(&self, time: Duration) {
+        self.transfer_time.set(time);
+        let adapt = |wanted: u32| if time > SQS_SLOW_TRANSFER { wanted / 2 } else { wanted + 1 };
+        self.wanted_receivers.update(|wanted| adapt(wanted).clamp(1, SQS_RECEIVERS));
+    }
+
     async fn refresh(&self, client: &mut Client) -> Result<()> {
         let names = ["VisibilityTimeout", "ApproximateNumberOfMessages"];
         let request = json!({ "QueueUrl": self.url, "AttributeNames": names });
@@ -105,6 +135,7 @@ impl Queue {
         });
         self.visibility.set(Duration::from_secs(visibility_s?.min(MAX_VISIBILITY_S)));
         self.poller.status.set_lag(waiting?);
+        self.poller.status.succeeded(Part::Broker);
         Ok(())
     }
 }

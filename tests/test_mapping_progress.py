@@ -1,0 +1,126 @@
+"""Mappings keep moving and keep to their limits, and say so when they are held up."""
+
+import subprocess
+import time
+
+import pytest
+import test_mappings
+from harness import eventually, zip_of
+from harness.brokers import PLAIN
+from harness.events import runs
+from harness.triggers import DispatcherFaults, tenant_of_each_dispatcher, triggers
+from test_mappings import connect, last_result, numbers, set_up, until_problem
+
+pytestmark = pytest.mark.xdist_group("mapping-progress")
+
+brokers, cluster, tenant = test_mappings.brokers, test_mappings.cluster, test_mappings.tenant
+
+
+def peak(done):
+    return max(sum(other["began"] <= run["began"] < other["ended"] for other in done) for run in done)
+
+
+def test_a_failing_topics_backlog_holds_up_neither_its_other_partitions_nor_a_queue(tenant, brokers):
+    code = (
+        "def handler(event, context):\n print('ran', [*event['records'].values()][0][0]['partition'])\n 1 / 0"
+    )
+    tenant.deploy("audit", code=zip_of({"index.py": code}))
+    tenant.client.put_function_concurrency(FunctionName="audit", ReservedConcurrentExecutions=16)
+    topic, queue = brokers.topic(partitions=16), brokers.queue()
+    backlog = [{"lane": n % 16, "pad": "x" * 50_000} for n in range(1600)]
+    topic.send(backlog, topic.producer(**{"compression.type": "lz4"}))
+    mapping = tenant.client.create_event_source_mapping(FunctionName="audit", BatchSize=2, **topic.source)
+
+    eventually(lambda: set(runs(tenant, "audit")) == set(range(16)))
+    queue.send([{"n": 0}])
+    connect(tenant, queue.source)
+
+    eventually(lambda: numbers(tenant) == [0])
+    tenant.client.delete_event_source_mapping(UUID=mapping["UUID"])
+
+
+def test_a_stuck_partition_and_its_lag_are_shown_though_another_succeeds(tenant, brokers):
+    topic = brokers.topic(partitions=2)
+    topic.send([{"n": -1, "fail_until": time.time() + 3600, "throw": True}])
+    uuid = connect(tenant, topic.source)
+    until_problem(tenant, uuid, "out of stamps")
+
+    topic.send([{"n": -2}] * 500)
+    eventually(lambda: triggers(tenant)[uuid]["lag"] == 501)
+    for n in range(3):
+        topic.send([{"n": n, "lane": 1}])
+        eventually(lambda n=n: n in numbers(tenant))
+        assert last_result(tenant, uuid).startswith("PROBLEM")
+
+    others = {"Filters": [{"Pattern": '{"value": {"n": [0]}}'}]}
+    tenant.client.update_event_source_mapping(UUID=uuid, FilterCriteria=others)
+    eventually(lambda: (last_result(tenant, uuid), triggers(tenant)[uuid]["lag"]) == ("OK", 0))
+
+
+def test_a_topic_and_a_queue_together_leave_a_tenth_of_the_limit_to_invokes(cluster, brokers):
+    tenant, topic, queue = set_up(cluster.new_tenant(10)), brokers.topic(partitions=12), brokers.queue()
+    for source in topic, queue:
+        source.send([{"n": n, "lane": n % 12, "sleep": 1} for n in range(24)])
+        connect(tenant, source.source, BatchSize=1)
+
+    assert peak(eventually(lambda: len(it := runs(tenant)) >= 48 and it)) == 9
+
+
+def test_a_hand_over_keeps_to_the_maximum_concurrency_and_to_a_partitions_order(cluster, brokers):
+    by_queue, by_topic = (set_up(tenant_of_each_dispatcher(cluster)[0]) for _ in range(2))
+    queue, topic = brokers.queue(), brokers.topic(partitions=1)
+    for it in by_queue, by_topic:
+        it.client.update_function_configuration(FunctionName="mail", Timeout=30)
+    cluster.cli("node", "stop", DispatcherFaults.NAME)
+    queue.send([{"n": n, "sleep": 8 if n in (1, 2) else 0.1} for n in range(6)])
+    topic.send([{"n": n, "sleep": 8 if n == 1 else 0.1} for n in range(3)])
+    connect(by_queue, queue.source, BatchSize=1, ScalingConfig={"MaximumConcurrency": 2})
+    connect(by_topic, topic.source, BatchSize=1)
+    eventually(lambda: numbers(by_queue) and numbers(by_topic))
+
+    cluster.cli("node", "start", DispatcherFaults.NAME)
+
+    eventually(lambda: len(set(numbers(by_queue))) == 6 and 2 in numbers(by_topic))
+    assert (peak(runs(by_queue)), numbers(by_topic)) == (2, [0, 1, 2])
+
+
+def test_a_throttled_fetch_is_no_error(tenant, brokers):
+    def set_quota(*change):
+        flags = f"--bootstrap-server {PLAIN} --alter --entity-type clients --entity-name lanternfish".split()
+        subprocess.run(brokers.java("kafka", "kafka.admin.ConfigCommand", *flags, *change), check=True)
+
+    tenant.client.update_function_code(
+        FunctionName="mail", ZipFile=zip_of({"index.py": "def handler(*_): pass"})
+    )
+    topic = brokers.topic(partitions=1)
+    topic.send([{"pad": "x" * 100_000}] * 80)
+    # This makes the coordinator ready.
+    eventually(lambda: topic.is_drained() is False)
+    set_quota("--add-config", "consumer_byte_rate=500000")
+    try:
+        uuid = connect(tenant, topic.source, BatchSize=10)
+        eventually(topic.is_drained)
+    finally:
+        set_quota("--delete-config", "consumer_byte_rate")
+
+    assert "Fetch" not in (triggers(tenant)[uuid]["last_error"] or "")
+
+
+def test_a_partition_follows_its_new_leader_though_the_old_one_still_answers(tenant, brokers):
+    # This puts the groups' offsets on the first broker.
+    eventually(lambda: brokers.topic(partitions=1).is_drained() is False)
+    with brokers.topic_with_remote_leader() as (topic, is_linked):
+        uuid = connect(tenant, topic.source)
+        topic.send([{"n": 0}])
+        eventually(lambda: numbers(tenant) == [0])
+
+        def leader():
+            admin = topic.admin()
+            return admin.list_topics(timeout=30).topics[topic.name].partitions[0].leader
+
+        is_linked.clear()
+        eventually(lambda: leader() == 1)
+        topic.send([{"n": 1}])
+
+        eventually(lambda: numbers(tenant) == [0, 1])
+        tenant.client.delete_event_source_mapping(UUID=uuid)
