@@ -4,6 +4,8 @@
 //! reused for other contents, nor written again once it may have been deleted. Absence may be temporary: a store that
 //! has lost a disk answers 404 until it has healed.
 
+#[cfg(feature = "faults")]
+pub mod faults;
 mod hedge;
 pub mod migration;
 mod s3;
@@ -59,6 +61,8 @@ pub struct Bucket {
     /// `None` for S3.
     folder: Option<Arc<PathBuf>>,
     location: Arc<str>,
+    #[cfg(feature = "faults")]
+    faults: Option<faults::Schedule>,
 }
 
 impl Bucket {
@@ -74,7 +78,7 @@ impl Bucket {
         let prefixed = |store| Arc::new(PrefixStore::new(store, settings.prefix.as_str())) as _;
         let stores = s3::connect(config)?.into_iter().map(prefixed).collect();
         let location = format!("s3://{}/{}", settings.name, settings.prefix).into();
-        Ok(Self { stores, hedger: Hedger::default(), folder: None, location })
+        Ok(Self::new(stores, None, location))
     }
 
     /// The folder is created if it is missing.
@@ -94,13 +98,19 @@ impl Bucket {
             LocalFileSystem::new_with_prefix(parent)?.with_fsync(true),
             Path::parse(name.to_string_lossy())?,
         );
-        Ok(Self {
-            stores: Arc::new([Arc::new(store) as _]),
-            // A second write would only slow the same disk.
-            hedger: Hedger::single_attempt(),
-            folder: Some(Arc::new(path.into())),
-            location: path.to_string_lossy().into(),
-        })
+        Ok(Self::new(Arc::new([Arc::new(store) as _]), Some(path.into()), path.to_string_lossy().into()))
+    }
+
+    fn new(stores: Arc<[Arc<dyn ObjectStore>]>, folder: Option<PathBuf>, location: Arc<str>) -> Self {
+        Self {
+            stores,
+            // A second write to a folder would only slow the same disk.
+            hedger: if folder.is_some() { Hedger::single_attempt() } else { Hedger::default() },
+            folder: folder.map(Arc::new),
+            location,
+            #[cfg(feature = "faults")]
+            faults: None,
+        }
     }
 
     /// For operators: a path, or an `s3://` URL.
@@ -283,6 +293,10 @@ impl Bucket {
                 attempt.await.map_err(|error| error.to_string())
             }
         };
+        #[cfg(feature = "faults")]
+        if let Some(fault) = self.faults.as_ref().and_then(|schedule| schedule(operation)) {
+            return fault.apply(|| attempt(0)).await;
+        }
         self.hedger.call(operation, self.stores.len(), bytes, attempt).await
     }
 }

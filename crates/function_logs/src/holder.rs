@@ -74,9 +74,9 @@ impl Holder {
         let (chain, has_ended) = (watch::Sender::new(chain), watch::Sender::new(false));
         let holder =
             Arc::new(Self { storage, shard, epoch, chain, backlog: Backlog::default(), has_ended, appends });
-        let mut appender = Appender { holder: holder.clone(), head, ledger, written: 0, migrated: None };
+        let appender = Appender { holder: holder.clone(), head, ledger, written: 0, migrated: None };
         // An empty segment settles where the predecessor's chain ended, whatever it writes later.
-        appender.write(Vec::new(), false).await?;
+        let (appender, _) = appender.write(Vec::new(), false).await?;
         metrics::counter!("lanternfish_log_takeovers_total").increment(1);
         if head > Position::default() {
             holder.backlog.expect_resends();
@@ -200,25 +200,26 @@ impl Appender {
                 };
             }
             due = Instant::now() + SEGMENT_INTERVAL;
-            match self.write(batches, is_copy).await {
-                Ok(over) => confirms.into_iter().for_each(|confirm| _ = confirm.send(over.clone())),
-                Err(error) => {
-                    tracing::info!(shard = self.holder.shard.index(), "can't store logs: {error:#}")
-                }
-            }
+            let shard = self.holder.shard.index();
+            let log = |error: anyhow::Error| tracing::info!(shard, "can't store logs: {error:#}");
+            let Ok(batches) = self.without_migrated(batches).await.map_err(log) else { continue };
+            let Ok((appender, over_quota)) = self.write(batches, is_copy).await.map_err(log) else { return };
+            confirms.into_iter().for_each(|confirm| _ = confirm.send(over_quota.clone()));
+            self = appender;
         }
     }
 
-    async fn write(&mut self, batches: Vec<Batch>, is_copy: bool) -> Result<Arc<OverQuota>> {
+    /// Gives the appender back only once the segment is committed. Until then its ledger has batches that the bucket may
+    /// lack, and would confirm their resends. A commit fails only when the term has ended.
+    async fn write(mut self, batches: Vec<Batch>, is_copy: bool) -> Result<(Self, Arc<OverQuota>)> {
         let Holder { storage, shard, epoch, .. } = &*self.holder.clone();
-        let batches = self.without_migrated(batches).await?;
         let positions = self.head..self.head.max(*epoch).next((storage.clock)());
         let (mut admitted, refused, mut part) = self.admit(batches, positions.end);
         let printed = refused.iter().filter(|batch| !batch.is_reports);
         let over_quota = Arc::new(printed.map(|batch| (batch.log, batch.function.clone())).collect());
         admitted.extend(notices_instead_of(refused));
         if admitted.is_empty() && self.written > 0 {
-            return Ok(over_quota);
+            return Ok((self, over_quota));
         }
         if self.written.is_multiple_of(SEGMENTS_PER_CHECKPOINT) && self.ledger.is_checkpoint {
             self.ledger.forget_until(storage.horizon());
@@ -236,7 +237,7 @@ impl Appender {
         let bytes = whole.segment.bytes;
         self.holder.commit(whole, is_copy).await?;
         metrics::counter!("lanternfish_log_stored_bytes_total").increment(bytes);
-        Ok(over_quota)
+        Ok((self, over_quota))
     }
 
     /// Returns the new batches that are within the quota, those that are not, and the segment's part of the ledger.

@@ -1,11 +1,14 @@
 //! Control nodes' stores over one folder, without links.
 
+mod faults;
+
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bucket::Bucket;
+use bucket::faults::Fault;
 use catalog::seal::Seal;
 use futures::future::join_all;
 use model::{LogContent, LogEntry, LogId, LogLevel, RequestId, RunReport, Settings};
@@ -50,9 +53,13 @@ impl Cluster {
     }
 
     fn node(&self) -> Store {
+        self.faulty_node(|_| None)
+    }
+
+    fn faulty_node(&self, faults: impl Fn(&str) -> Option<Fault> + Send + Sync + 'static) -> Store {
         let (skipped_ms, seal) = (self.skipped_ms.clone(), Seal::load(self.folder.path()).unwrap());
         let clock = Box::new(move || wire::unix_ms() + skipped_ms.load(Relaxed));
-        let bucket = Bucket::folder(self.folder.path()).unwrap();
+        let bucket = Bucket::folder(self.folder.path()).unwrap().with_faults(faults);
         Store::new(Storage::new(bucket, seal, clock, Box::new(|log| log <= NEIGHBOUR), &self.settings))
     }
 
