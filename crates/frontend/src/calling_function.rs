@@ -14,12 +14,13 @@ use wire::{Identity, Stream};
 
 use crate::directory::Directory;
 
-/// Fails unless the other end proves that it is one of the cluster's workers.
-pub async fn accept(identity: Identity, socket: TcpStream) -> io::Result<(CallingFunction, Stream)> {
+/// Fails unless the other end proves that it is one of the cluster's workers. One that names no function wants only heartbeats.
+pub async fn accept(identity: Identity, socket: TcpStream) -> io::Result<(Option<CallingFunction>, Stream)> {
     let mut stream = wire::admit_on_shared_port(identity, socket).await?;
     let mut greeting = vec![0; stream.read_u16().await?.into()];
     stream.read_exact(&mut greeting).await?;
-    Ok((serde_json::from_slice(&greeting)?, stream))
+    let function = (!greeting.is_empty()).then(|| serde_json::from_slice(&greeting)).transpose()?;
+    Ok((function, stream))
 }
 
 /// Whether an IAM action is allowed both to the code as it was deployed, and to its version as it is now. So a change takes

@@ -93,6 +93,12 @@ async fn greet(
         return Box::pin(async {
             let handshake = connection.handshake(calling_function::accept(gateway.identity.clone(), socket));
             let (function, stream) = read_timeout(HANDSHAKE_TIMEOUT, handshake).await?;
+            let Some(function) = function else {
+                return tokio::select! {
+                    ended = wire::exchange_heartbeats(stream) => ended,
+                    () = connection.asked_to_close() => Ok(()),
+                };
+            };
             connection.uses_tls.set(stream.is_encrypted());
             connection.function.get_or_init(|| function.into());
             http.converse(stream, connection).await

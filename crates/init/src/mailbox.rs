@@ -36,11 +36,16 @@ impl<'a> Slot<'a> {
         for (word, bytes) in self.message.iter().zip(whole.iter().chain([&last])) {
             word.store(u32::from_ne_bytes(*bytes), Relaxed);
         }
-        let deliver_by_us = deliver_by.as_micros() as u64;
-        self.deliver_by_us[0].store(deliver_by_us as u32, Relaxed);
-        self.deliver_by_us[1].store((deliver_by_us >> 32) as u32, Relaxed);
+        self.set_deliver_by(deliver_by);
         self.length.store(event.len() as u32, Relaxed);
         self.sequence.store(sequence, Release);
+    }
+
+    /// The high half is stored first, so a runtime that reads a time as it is put off never finds it earlier than it was.
+    pub fn set_deliver_by(&self, deliver_by: Duration) {
+        let deliver_by_us = deliver_by.as_micros() as u64;
+        self.deliver_by_us[1].store((deliver_by_us >> 32) as u32, Relaxed);
+        self.deliver_by_us[0].store(deliver_by_us as u32, Release);
     }
 
     /// Returns a copy of the message, if it is exactly one result or error for this event.

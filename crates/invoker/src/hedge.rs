@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::Fuse;
-use lease::{Budget, Call, CallEvent, Hedge, HedgeEvent, HedgeStep};
+use lease::{Call, CallEvent, Hedge, HedgeEvent, HedgeStep};
 use model::{AuthContext, Invocation, Qualifier, Target};
 use tokio::time::timeout;
 
-use crate::{Invoker, StreamSender};
+use crate::workers::Terms;
+use crate::{Invoker, Origin, StreamSender};
 
 const LOST_AFTER: Duration = Duration::from_millis(500);
 
@@ -18,20 +19,20 @@ impl Invoker {
     pub(crate) async fn send_hedged(
         &self,
         call: &Call,
-        (budget, time_left): (Budget, Duration),
+        (terms, time_left): (Terms<'_>, Duration),
         target: &Target,
         pass: &AuthContext,
         invocation: &Invocation,
         stream: Option<&StreamSender>,
     ) -> CallEvent {
-        let grant = call.grant().expect("a send follows a grant");
+        let grant = terms.grant;
         let worker = self.workers.at(grant.worker);
         let run_again = async |first_is_under_way| {
             metrics::counter!("lanternfish_second_runs_total").increment(1);
             let same_version = Target { qualifier: Some(Qualifier::Version(grant.number)), ..target.clone() };
             Box::pin(self.drive(
                 |now| call.second_run(first_is_under_way, now),
-                Duration::ZERO,
+                Origin::FirstRun(terms.outstanding),
                 &same_version,
                 pass,
                 invocation,
@@ -40,9 +41,8 @@ impl Invoker {
             .await
             .0
         };
-        let mut first = pin!(
-            timeout(time_left, worker.run_or_stream(grant, budget, time_left, invocation, stream)).fuse()
-        );
+        let mut first =
+            pin!(timeout(time_left, worker.run_or_stream(terms, time_left, invocation, stream)).fuse());
         self.retry_budgets.count_first_run(target.tenant);
         // A run that the budget has no room for asks again at each later ping. The budget protects workers that are
         // only slow, so it does not apply once this one has said nothing at all for a while, or its link has broken.

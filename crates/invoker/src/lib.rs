@@ -15,11 +15,12 @@ mod tallies;
 mod tickets;
 mod workers;
 
+use std::cell::Cell;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use lease::{Call, CallEvent, Step, Time};
+use lease::{Call, CallEvent, IssuedPermit, Step, Time};
 use model::{
     Answer, AuthContext, Authorized, Invocation, InvokeError, NodeConfig, PartitionId, Revision, Tally,
     Target, TenantId,
@@ -31,7 +32,7 @@ pub use shared::{LinkThread, SharedInvoker};
 pub use stream::{Credit, Part, ResponseStream, StreamSender, response_stream};
 use tokio::time::sleep;
 use wire::{Deadlines, Identity};
-use workers::Workers;
+use workers::{Terms, Workers};
 
 const AUTHORIZE_AGAIN_AFTER: Duration = Duration::from_millis(20);
 
@@ -70,7 +71,7 @@ impl Invoker {
         timeout_hint: Duration,
     ) -> impl Future<Output = (Result<Answer, InvokeError>, Duration)> {
         let begin = begin(partition, invocation, arrived, timeout_hint);
-        self.drive(begin, Duration::ZERO, target, pass, invocation, stream)
+        self.drive(begin, Origin::Queued(Duration::ZERO), target, pass, invocation, stream)
     }
 
     /// Runs a queued event at most once. Its timeout starts when it is sent to a worker.
@@ -83,7 +84,7 @@ impl Invoker {
         timeout_hint: Duration,
     ) -> Result<Answer, InvokeError> {
         let begin = move |now| Call::begin_event(invocation.request_id, partition, timeout_hint, now);
-        self.drive(begin, Duration::ZERO, target, pass, invocation, None).await.0
+        self.drive(begin, Origin::Queued(Duration::ZERO), target, pass, invocation, None).await.0
     }
 
     /// The share of placement nodes that this thread has a link to, times the share of workers that answer it.
@@ -91,11 +92,10 @@ impl Invoker {
         self.owners.linked_share() * self.workers.answering_share()
     }
 
-    /// `queued_for` is the time that the invoke took to reach this thread. It counts as part of the first lease's time.
     async fn drive(
         &self,
         begin: impl FnOnce(Time) -> (Call, Step),
-        mut queued_for: Duration,
+        origin: Origin<'_>,
         target: &Target,
         pass: &AuthContext,
         invocation: &Invocation,
@@ -106,8 +106,14 @@ impl Invoker {
         let (arrived, is_counted) = (call.arrived(), !call.is_second_run());
         let mut open = OpenCall { call, owners: &self.owners };
         let mut sent = now;
+        let own = Cell::default();
+        let (mut queued_for, outstanding) = match origin {
+            Origin::Queued(time) => (time, &own),
+            Origin::FirstRun(outstanding) => (Duration::ZERO, outstanding),
+        };
         loop {
             let grant = || open.call.grant().expect("offers and sends follow a grant");
+            let terms = |budget| Terms { grant: grant(), budget, outstanding };
             let event = match step {
                 Step::Acquire { pause, until } => {
                     let queued_for = std::mem::take(&mut queued_for);
@@ -126,7 +132,7 @@ impl Invoker {
                     sent = now;
                     Box::pin(self.send_hedged(
                         &open.call,
-                        (budget, until - now),
+                        (terms(budget), until - now),
                         target,
                         pass,
                         invocation,
@@ -137,8 +143,7 @@ impl Invoker {
                 Step::Send { budget, until } if stream.is_some() => {
                     sent = now;
                     let worker = self.workers.at(grant().worker);
-                    let run =
-                        Box::pin(worker.run_or_stream(grant(), budget, until - now, invocation, stream));
+                    let run = Box::pin(worker.run_or_stream(terms(budget), until - now, invocation, stream));
                     self.deadlines
                         .within(until - now, pin!(run))
                         .await
@@ -147,8 +152,12 @@ impl Invoker {
                 Step::Send { budget, until } => {
                     sent = now;
                     let worker = self.workers.at(grant().worker);
-                    let run = pin!(worker.run(grant(), budget, invocation));
+                    let run = pin!(worker.run(terms(budget), invocation));
                     self.deadlines.within(until - now, run).await.unwrap_or_else(|| worker.why_no_answer())
+                }
+                Step::Wait { until } => {
+                    Box::pin(sleep(until - now)).await;
+                    CallEvent::TimeUp
                 }
                 Step::Finish(result) => {
                     let tally = || Tally::of(&result, sent - arrived).filter(|_| is_counted);
@@ -160,6 +169,7 @@ impl Invoker {
                 }
             };
             now = wire::now();
+            open.call.outwait(outstanding.get());
             step = open.call.handle(event, now);
             open.return_unused();
         }
@@ -225,6 +235,14 @@ fn begin(
     move |now| {
         Call::begin(invocation.request_id, partition, now.earlier_by(arrived.elapsed()), timeout_hint, now)
     }
+}
+
+/// Where a call comes from.
+enum Origin<'a> {
+    /// The invoke took this long to reach this thread. That counts as part of the first lease's time.
+    Queued(Duration),
+    /// It is a second run. The first run's call must outwait its permit too.
+    FirstRun(&'a Cell<IssuedPermit>),
 }
 
 /// A call that gives its lease back if it is dropped half way.

@@ -26,7 +26,7 @@ use tokio::time::sleep;
 use wire::{FairScheduler, INVOKE_COST, Identity, Tasks};
 
 use crate::backpressure::Window;
-use crate::{Invoker, StreamSender};
+use crate::{Invoker, Origin, StreamSender};
 
 /// A thread that runs an [`Invoker`] for others. It ends when this handle and all its clones are dropped.
 #[derive(Clone)]
@@ -202,8 +202,14 @@ impl Invoke {
         let Self { partition, target, pass, invocation, stream, arrived, timeout_hint, handed_over } = &*self;
         let answered = {
             let begin = crate::begin(*partition, invocation, *arrived, *timeout_hint);
-            let call =
-                pin!(invoker.drive(begin, handed_over.elapsed(), target, pass, invocation, stream.as_ref()));
+            let call = pin!(invoker.drive(
+                begin,
+                Origin::Queued(handed_over.elapsed()),
+                target,
+                pass,
+                invocation,
+                stream.as_ref()
+            ));
             match select(pin!(waiter.closed()), call).await {
                 Either::Left(_) => return,
                 Either::Right((answered, _)) => answered,

@@ -42,6 +42,10 @@ impl<T> Tickets<T> {
         Some(value)
     }
 
+    pub fn retain(&mut self, mut keep: impl FnMut(&mut T) -> bool) {
+        self.entries.retain(|_, (_, value)| keep(value));
+    }
+
     pub fn values_mut(&mut self) -> impl Iterator<Item = &mut T> {
         self.entries.iter_mut().map(|(_, (_, value))| value)
     }

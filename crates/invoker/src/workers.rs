@@ -1,6 +1,6 @@
 //! Links to the workers, and the offers and runs that wait on them.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::net::SocketAddr;
 use std::rc::Rc;
@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use lease::time::WORKER_LINK_SILENCE;
-use lease::{Budget, CallEvent, Hedge, Reach, Time};
+use lease::{Budget, CallEvent, Hedge, IssuedPermit, Reach, Time};
 use model::{Invocation, NodeConfig, Outcome, Role};
 use protocol::*;
 use rustc_hash::FxHashMap;
@@ -97,15 +97,30 @@ pub struct Worker {
 struct State {
     link: Option<Sender<WorkerRequest>>,
     reach: Reach,
-    runs: Tickets<RunState>,
+    runs: Tickets<SentRun>,
     /// The runs whose responses may be streamed, until the worker has said how they ended.
     streams: FxHashMap<Ticket, mpsc::UnboundedSender<Arrival>>,
 }
 
-/// A run that was sent, for as long as its call lasts.
+/// What a call sends a run with.
+#[derive(Clone, Copy)]
+pub struct Terms<'a> {
+    pub grant: &'a Grant,
+    pub budget: Budget,
+    /// Is raised to the run's permit, if the run is given up without its worker's word.
+    pub outstanding: &'a Cell<IssuedPermit>,
+}
+
+struct SentRun {
+    state: RunState,
+    permit: IssuedPermit,
+}
+
 enum RunState {
     Awaited(Waker),
     Ended(CallEvent),
+    /// Its client has left, or its deadline has passed. It can't begin after an answer, so its permit is still renewed.
+    Detached,
 }
 
 impl Worker {
@@ -127,9 +142,9 @@ impl Worker {
         CallEvent::TimeUp
     }
 
-    pub async fn run(&self, grant: &Grant, budget: Budget, invocation: &Invocation) -> CallEvent {
+    pub async fn run(&self, terms: Terms<'_>, invocation: &Invocation) -> CallEvent {
         // What was never sent is as good as refused.
-        let Some(sent) = self.send(grant, budget, invocation) else {
+        let Some(sent) = self.send(terms, invocation) else {
             return CallEvent::Refused(Refusal::Overbooked);
         };
         poll_fn(|context| sent.poll_ending(context)).await
@@ -139,14 +154,13 @@ impl Worker {
     /// the response then goes to `sender`, for up to `time_left`.
     pub async fn run_or_stream(
         &self,
-        grant: &Grant,
-        budget: Budget,
+        terms: Terms<'_>,
         time_left: Duration,
         invocation: &Invocation,
         sender: Option<&StreamSender>,
     ) -> CallEvent {
-        let Some(sender) = sender else { return self.run(grant, budget, invocation).await };
-        let Some(sent) = self.send(grant, budget, invocation) else {
+        let Some(sender) = sender else { return self.run(terms, invocation).await };
+        let Some(sent) = self.send(terms, invocation) else {
             return CallEvent::Refused(Refusal::Overbooked);
         };
         let (arriving, arrivals) = mpsc::unbounded_channel();
@@ -167,17 +181,26 @@ impl Worker {
     }
 
     /// `None` if there is no link, or no room on it.
-    fn send(&self, grant: &Grant, budget: Budget, invocation: &Invocation) -> Option<Sent<'_>> {
+    fn send<'a>(&'a self, terms: Terms<'a>, invocation: &Invocation) -> Option<Sent<'a>> {
         let State { link, runs, .. } = &mut *self.state.borrow_mut();
         let fits =
             |link: &&Sender<_>| !link.is_closed() && link.room() > invocation.payload.len() + HEADROOM_BYTES;
         let link = link.as_ref().filter(fits)?;
-        let ticket = runs.insert(|_| RunState::Awaited(Waker::noop().clone()));
-        let (lease, start) = (grant.lease, grant.start.clone());
-        let Budget { run_for: budget, start_by } = budget;
-        let run = Run { ticket, lease, start, budget, start_by, invocation: invocation.without_payload() };
+        let Terms { grant, budget: Budget { run_for: budget, start_by, permit_until, permit }, outstanding } =
+            terms;
+        let ticket = runs.insert(|_| SentRun { state: RunState::Awaited(Waker::noop().clone()), permit });
+        let (lease, start, permit_until) = (grant.lease, grant.start.clone(), Some(permit_until));
+        let run = Run {
+            ticket,
+            lease,
+            start,
+            budget,
+            start_by,
+            permit_until,
+            invocation: invocation.without_payload(),
+        };
         link.send_with_payload(&WorkerRequest::Run(Box::new(run)), &invocation.payload);
-        Some(Sent { worker: self, ticket })
+        Some(Sent { worker: self, ticket, may_have_twin: grant.retry_on_host_loss, outstanding })
     }
 
     /// Returns when the worker leaves a ping unanswered.
@@ -236,12 +259,16 @@ impl Worker {
                     }
                 }
                 Reply::Refused(ticket, refusal) => self.finish(ticket, CallEvent::Refused(refusal)),
+                Reply::AskToStart(ticket, term) => self.state.borrow_mut().renew_permit(ticket, term, now),
             }
         }
         self.state.borrow_mut().link = None;
         self.state.borrow_mut().streams.clear();
         self.judge(Reach::link_lost);
-        self.state.borrow_mut().runs.values_mut().for_each(|run| _ = run.end(CallEvent::LinkLost));
+        self.state.borrow_mut().runs.retain(|run| {
+            _ = run.state.end(CallEvent::LinkLost);
+            !matches!(run.state, RunState::Detached)
+        });
         self.answered.notify_waiters();
     }
 
@@ -288,12 +315,26 @@ impl Worker {
 }
 
 impl State {
-    /// Gives the event back if no call waits for it.
+    /// Takes the worker's word on a run. Gives the event back if no call waits for it.
     #[expect(clippy::result_large_err, reason = "boxing would add an allocation")]
     fn end_call(&mut self, ticket: Ticket, event: CallEvent) -> Result<(), CallEvent> {
         match self.runs.get_mut(ticket) {
-            Some(run) => run.end(event),
+            Some(SentRun { state: RunState::Detached, .. }) => {
+                self.runs.remove(ticket);
+                Err(event)
+            }
+            Some(run) => {
+                run.permit = IssuedPermit::default();
+                run.state.end(event)
+            }
             None => Err(event),
+        }
+    }
+
+    fn renew_permit(&mut self, ticket: Ticket, term: Duration, now: Time) {
+        let is_renewed = self.runs.get_mut(ticket).map(|run| run.permit.renew(term, now)).is_some();
+        if let Some(link) = &self.link {
+            link.send(&WorkerRequest::MayStart(ticket, is_renewed));
         }
     }
 
@@ -321,18 +362,23 @@ impl RunState {
 struct Sent<'a> {
     worker: &'a Worker,
     ticket: Ticket,
+    /// Another run may answer the same invoke.
+    may_have_twin: bool,
+    outstanding: &'a Cell<IssuedPermit>,
 }
 
 impl Sent<'_> {
     fn poll_ending(&self, context: &mut Context) -> Poll<CallEvent> {
-        match self
+        match &mut self
             .worker
             .state
             .borrow_mut()
             .runs
             .get_mut(self.ticket)
             .expect("it stays until this is dropped")
+            .state
         {
+            RunState::Detached => unreachable!("a run is detached only when this is dropped"),
             RunState::Ended(event) => Poll::Ready(std::mem::replace(event, CallEvent::LinkLost)),
             RunState::Awaited(call) => {
                 call.clone_from(context.waker());
@@ -344,6 +390,13 @@ impl Sent<'_> {
 
 impl Drop for Sent<'_> {
     fn drop(&mut self) {
-        self.worker.state.borrow_mut().runs.remove(self.ticket);
+        let runs = &mut self.worker.state.borrow_mut().runs;
+        let run = runs.get_mut(self.ticket).expect("it stays until this is dropped");
+        self.outstanding.update(|other| other.max(run.permit));
+        if matches!(run.state, RunState::Awaited(_)) && !self.may_have_twin {
+            run.state = RunState::Detached;
+        } else {
+            runs.remove(self.ticket);
+        }
     }
 }

@@ -7,9 +7,9 @@ use std::time::Duration;
 use model::{Answer, InvokeError, Outcome, PartitionId, RequestId, VersionId};
 use protocol::*;
 
-use crate::Time;
 use crate::time::{EVENT_TIMEOUT_TOLERANCE, LEASE_SLACK, at_least};
-use crate::tuning::MIN_QUEUE_TIMEOUT;
+use crate::tuning::{MIN_QUEUE_TIMEOUT, PERMIT_TERM};
+use crate::{IssuedPermit, Time};
 
 /// The worker times a run out this long before the deadline, so that its word arrives first.
 const RETURN_TRIP: Duration = Duration::from_millis(50);
@@ -52,6 +52,10 @@ pub struct Call {
     lapsed_offers: u32,
     shortfalls: u32,
     refused_by: Vec<SocketAddr>,
+    /// The last to expire, of the runs that were given up without their workers' word.
+    outstanding: IssuedPermit,
+    /// The answer, while it waits for that.
+    withheld: Option<Box<Result<Answer, InvokeError>>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
@@ -81,14 +85,21 @@ pub enum Step {
         budget: Budget,
         until: Time,
     },
+    /// The answer is known, but a run that was given up might still begin.
+    Wait {
+        until: Time,
+    },
     Finish(Result<Answer, InvokeError>),
 }
 
-/// A [`Run`]'s `budget` and `start_by`.
+/// A [`Run`]'s `budget`, `start_by` and `permit_until`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Budget {
     pub run_for: Duration,
     pub start_by: Time,
+    pub permit_until: Time,
+    /// The caller renews this when the worker asks, and [outwaits](Call::outwait) it if it gives the run up.
+    pub permit: IssuedPermit,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -131,6 +142,8 @@ impl Call {
             lapsed_offers: 0,
             shortfalls: 0,
             refused_by: Vec::new(),
+            outstanding: IssuedPermit::default(),
+            withheld: None,
         };
         let step = call.acquire(Duration::ZERO, now);
         (call, step)
@@ -163,8 +176,32 @@ impl Call {
         (Self { kind, was_admitted: true, asking_since: now, ..call }, step)
     }
 
+    /// One of the invoke's runs is no longer waited for, though its worker has neither refused it nor said how it ended.
+    /// Its permit must not be renewed again.
+    pub fn outwait(&mut self, permit: IssuedPermit) {
+        self.outstanding = self.outstanding.max(permit);
+    }
+
     /// Afterwards, give [`take_unused`](Self::take_unused) back to the owner.
     pub fn handle(&mut self, event: CallEvent, now: Time) -> Step {
+        let step = match self.withheld.take() {
+            Some(result) => Step::Finish(*result),
+            None => self.next_step(event, now),
+        };
+        let until = match self.kind {
+            Kind::Event => self.outstanding.expired_by,
+            _ => self.outstanding.expired_by.min(self.before_deadline(RETURN_TRIP)),
+        };
+        match step {
+            Step::Finish(result) if now < until => {
+                self.withheld = Some(Box::new(result));
+                Step::Wait { until }
+            }
+            step => step,
+        }
+    }
+
+    fn next_step(&mut self, event: CallEvent, now: Time) -> Step {
         match event {
             // `$LATEST` has changed, or the function has stopped allowing second runs.
             CallEvent::Granted(grant) if !self.accepts(&grant) => {
@@ -184,26 +221,7 @@ impl Call {
                 self.grant = None;
                 Step::Finish(Err(InvokeError::Unavailable))
             }
-            CallEvent::Ready if now < self.last_start() => {
-                self.sent = true;
-                let end = self.grant.as_ref().expect("an offer follows a grant").lease.end;
-                if self.kind == Kind::Event {
-                    // It has its whole timeout or does not begin. Refused after a slow start, it finds that sandbox warm.
-                    let start_by = end.earlier_by(self.timeout) + EVENT_TIMEOUT_TOLERANCE / 2;
-                    return Step::Send {
-                        budget: Budget { run_for: self.timeout + LEASE_SLACK, start_by },
-                        until: now + self.timeout + EVENT_ANSWER_GRACE,
-                    };
-                }
-                // The lease's end tells the least that the host's clock showed at the grant, and so when we got it.
-                let deadline = self.before_deadline(RETURN_TRIP);
-                let start_by =
-                    end.earlier_by(self.timeout + LEASE_SLACK) + at_least(deadline - self.granted_at);
-                Step::Send {
-                    budget: Budget { run_for: deadline - now, start_by },
-                    until: self.before_deadline(LAST_MOMENT),
-                }
-            }
+            CallEvent::Ready if now < self.last_start() => self.send(now),
             CallEvent::Done(outcome) => self.answer(outcome),
             CallEvent::SecondRunDone(outcome) => {
                 self.give_back();
@@ -280,6 +298,24 @@ impl Call {
 
     pub fn take_unused(&mut self) -> Option<Unused> {
         self.unused.take()
+    }
+
+    fn send(&mut self, now: Time) -> Step {
+        self.sent = true;
+        let end = self.grant.as_ref().expect("an offer follows a grant").lease.end;
+        // The lease's end tells the least that the host's clock showed at the grant, and so when we got it.
+        let on_host =
+            |time: Time| end.earlier_by(self.timeout + LEASE_SLACK) + at_least(time - self.granted_at);
+        let (run_for, start_by, until) = if self.kind == Kind::Event {
+            // It has its whole timeout or does not begin. Refused after a slow start, it finds that sandbox warm.
+            let start_by = end.earlier_by(self.timeout) + EVENT_TIMEOUT_TOLERANCE / 2;
+            (self.timeout + LEASE_SLACK, start_by, now + self.timeout + EVENT_ANSWER_GRACE)
+        } else {
+            let deadline = self.before_deadline(RETURN_TRIP);
+            (deadline - now, on_host(deadline), self.before_deadline(LAST_MOMENT))
+        };
+        let (permit_until, permit) = (on_host(now + PERMIT_TERM), IssuedPermit::new(PERMIT_TERM, now));
+        Step::Send { budget: Budget { run_for, start_by, permit_until, permit }, until }
     }
 
     fn is_granted_silent_worker(&self) -> bool {

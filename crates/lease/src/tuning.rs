@@ -52,6 +52,24 @@ pub const REFUSAL_MARGIN: Duration = ms(200);
 /// A queued start that no invoke waits for is dropped after this long, unless it is for provisioned concurrency.
 pub const UNCLAIMED_START_TIMEOUT: Duration = ms(1000);
 
+// A run's start permit.
+
+/// A run may begin for this long after its caller's last word. So a caller that loses sight of it answers up to this much later.
+pub const PERMIT_TERM: Duration = ms(250);
+/// The term doubles with each renewal, up to this.
+pub const MAX_PERMIT_TERM: Duration = ms(4000);
+/// A permit with less time than this left is renewed first, since the event has yet to reach the runtime.
+pub const MIN_PERMIT_LEFT: Duration = ms(50);
+/// A run is refused, and frees its sandbox, if its caller leaves a request for a renewal unanswered for this long.
+pub const PERMIT_REQUEST_TIMEOUT: Duration = ms(3000);
+
+// Blame for a timeout.
+
+/// Beyond this, the time that an invoke took to reach its worker counts as a delay of the platform's.
+pub const ORDINARY_DELAY: Duration = ms(200);
+/// The same for its wait for its code, which is part of a cold start.
+pub const ORDINARY_CODE_WAIT: Duration = ms(1000);
+
 // Sharing seats, memory and start permits among tenants.
 
 /// What has been idle this long is evicted before anything that has not.
@@ -172,6 +190,7 @@ pub const MAX_HOLD_DOWN: Duration = ms(600_000);
 const _: () = {
     // A node with fewer partitions must finish its trial before the next begins one.
     assert!(TRIAL_SAMPLES as u128 * STALL_SAMPLE.as_millis() < WAIT_PER_OWNED_PARTITION.as_millis());
+    assert!(PERMIT_REQUEST_TIMEOUT.as_millis() + MIN_PERMIT_LEFT.as_millis() < MAX_PERMIT_TERM.as_millis());
     assert!(MIN_QUEUE_TIMEOUT.as_millis() <= MAX_QUEUE_TIMEOUT.as_millis());
     // A clone on a full host must be preferred to building a template on one that has room.
     assert!(EVICTION_COST.as_millis() < TEMPLATE_BUILD_TIME.as_millis());

@@ -21,6 +21,8 @@ pub enum WorkerRequest {
     Abandon(Ticket),
     /// The caller is a front-end, and takes functions' own calls at this address. It may be newer than the worker's topology.
     Introduce(SocketAddr),
+    /// Answers [`Reply::AskToStart`]: whether the run's start permit is renewed.
+    MayStart(Ticket, bool),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -33,6 +35,9 @@ pub struct Run {
     /// On the host's clock. From then on its caller may have answered, so it must not begin (rule 10).
     pub start_by: Time,
     pub invocation: Invocation,
+    /// On the host's clock. From then on it must [ask](Reply::AskToStart) before it begins. `None` if its caller can't be asked.
+    #[serde(default, with = "Since::<11>")]
+    pub permit_until: Option<Time>,
 }
 
 impl Run {
@@ -54,6 +59,8 @@ pub enum Reply {
     /// The payload is a content type. Chunks follow, and then `Done`.
     StreamStarted(Ticket),
     Chunk(Ticket),
+    /// The run could begin, but its start permit has expired. It asks for one that lasts this long from now.
+    AskToStart(Ticket, Duration),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

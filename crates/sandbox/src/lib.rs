@@ -49,6 +49,6 @@ pub use network_grants::NetworkGrants;
 pub use optional_files::OptionalFiles;
 pub use response_stream::{OutputWaits, ResponseSink};
 pub use runtime::InstalledRuntime;
-pub use sandbox::{Deadlines, Sandbox};
+pub use sandbox::{Deadlines, Sandbox, is_platforms_timeout};
 pub use template::{Template, TemplateError};
 pub use worker_thread::thread_share;

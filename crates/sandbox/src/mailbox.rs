@@ -26,6 +26,8 @@ use crate::optional_files;
 
 /// Its doorbell, and its file until the offer has ended.
 pub const DESCRIPTORS_PER_MAILBOX: u32 = 2;
+/// An event that is nearer than this to its start-by time goes through init. Only init can prove that it has dropped one.
+const MIN_MAILBOX_MARGIN: Duration = Duration::from_millis(200);
 /// Of one [`Mailboxes`]. Past this, its sandboxes go on using their channels.
 const MAX_UNSEALED: usize = 32;
 /// Half of the mappings that the kernel allows a process by default. The worker needs the rest to allocate memory.
@@ -36,6 +38,13 @@ pub(crate) struct Mailbox {
     init: Arc<Init>,
     group: Arc<Mailboxes>,
     files: Option<SemaphorePermit<'static>>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Posted {
+    InTime,
+    /// Whether the runtime has dropped the event can't be known.
+    PerhapsLate,
 }
 
 enum State {
@@ -90,15 +99,27 @@ impl Mailbox {
         Self { state: State::NotBegun, init, group, files: None }
     }
 
-    /// Returns false if the event must go by the channel.
-    pub fn post(&mut self, head: &mut Vec<u8>, payload: &[u8], deliver_by: Duration) -> bool {
-        let State::Open(open) = &mut self.state else { return false };
-        if open.turn != Turn::Listening || head.len() + payload.len() > MAX_MESSAGE_BYTES {
-            return false;
+    /// Returns `None` if the event must go by the channel. The runtime drops an event that it is woken for after `start_by`,
+    /// as when this thread is paused here. Once it has been woken in time, it has until `deliver_by` to get a core.
+    pub fn post(
+        &mut self,
+        head: &mut Vec<u8>,
+        payload: &[u8],
+        [start_by, deliver_by]: [Duration; 2],
+    ) -> Option<Posted> {
+        let State::Open(open) = &mut self.state else { return None };
+        if open.turn != Turn::Listening
+            || head.len() + payload.len() > MAX_MESSAGE_BYTES
+            || linux::now() + MIN_MAILBOX_MARGIN >= start_by
+        {
+            return None;
         }
         head.extend(payload);
-        open.wake(head, deliver_by, Turn::Posted);
-        true
+        open.wake(head, start_by.min(deliver_by), Turn::Posted);
+        if linux::now() < start_by {
+            Slot::new(open.ends.memory.words()).set_deliver_by(deliver_by);
+        }
+        Some(if linux::now() < start_by { Posted::InTime } else { Posted::PerhapsLate })
     }
 
     /// Must come before an event is written to the channel. Returns the descriptors to send with it.

@@ -26,7 +26,7 @@ use crate::class_archive::Archive;
 use crate::compile_cache::{CompileCaches, KeptCache};
 use crate::freezer::FreezerHandle;
 use crate::machine::{Init, StartError};
-use crate::mailbox::{Mailbox, Mailboxes};
+use crate::mailbox::{Mailbox, Mailboxes, Posted};
 use crate::oom::{self, OomCounts, OomKill};
 use crate::output::Log;
 use crate::peak_memory::PeakMemory;
@@ -46,8 +46,6 @@ const USUAL_DEATH: Duration = Duration::from_millis(6);
 const MAX_HOLD_UP: Duration = Duration::from_millis(200);
 /// A worker that has been stopped needs a turn of its loop to notice what has arrived meanwhile.
 const LAST_LOOK: Duration = Duration::from_millis(2);
-/// An event that is nearer than this to its start-by time goes through init. Only init can prove that it has dropped one.
-const MIN_MAILBOX_MARGIN: Duration = Duration::from_millis(200);
 
 /// Runs one version of one function, one invoke at a time. Dropping it kills it.
 pub struct Sandbox {
@@ -81,7 +79,7 @@ pub struct Sandbox {
     memory_mb: u32,
 }
 
-/// All are by [`now`](linux::now).
+/// The times are by [`now`](linux::now).
 #[derive(Clone, Copy)]
 pub struct Deadlines {
     /// The runtime is not given its event from then on.
@@ -89,11 +87,18 @@ pub struct Deadlines {
     /// Nor the rest of one that it has begun to get.
     pub deliver_by: Duration,
     pub end: Duration,
+    /// How much of the function's timeout the platform has taken already.
+    pub held_up: Duration,
+}
+
+/// Whether it is the platform's fault that a run which was `allowed` so long has run out of time.
+pub fn is_platforms_timeout(held_up: Duration, allowed: Duration) -> bool {
+    held_up > MAX_HOLD_UP.max(allowed / 100)
 }
 
 impl From<Duration> for Deadlines {
     fn from(end: Duration) -> Self {
-        Self { start_by: end, deliver_by: end, end }
+        Self { start_by: end, deliver_by: end, end, held_up: Duration::ZERO }
     }
 }
 
@@ -102,6 +107,10 @@ pub(crate) enum Failure {
     TimedOut,
     /// Its time is up, but some of that was the platform's.
     HeldUp,
+    /// The same, for time that went before the run began.
+    BeganLate,
+    /// The worker was stopped past the start-by time with only part of the event sent, so it did not send the rest.
+    Withdrawn,
     Exited(Option<ExitStatus>),
     Garbled(Garbled),
     /// The function shut down the channel's socket.
@@ -136,7 +145,7 @@ impl Sandbox {
     async fn run(
         &mut self,
         invocation: &Invocation,
-        Deadlines { start_by, deliver_by, end }: Deadlines,
+        Deadlines { start_by, deliver_by, end, held_up }: Deadlines,
         output_waits: impl FnOnce() -> OutputWaits,
         read_reply: impl AsyncFnOnce(&mut Self, Token) -> Result<(Kind, Bytes), Failure>,
     ) -> Outcome {
@@ -161,58 +170,59 @@ impl Sandbox {
 
         let (token, secret) = (Token::random(), Token::random());
         let mut head = channel::event_head(invocation, token, SystemTime::now() + allowed);
-        let (start_by, deliver_by) = (start_by.min(end), deliver_by.min(end));
-        let is_posted = began + MIN_MAILBOX_MARGIN < start_by
-            && !self.freezer_handle.is_thawing()
-            && self.mailbox.as_mut().is_some_and(|it| it.post(&mut head, &invocation.payload, deliver_by));
-        let head = match is_posted {
-            true => Vec::new(),
-            false => Envelope::wrap(&head, &invocation.payload, Some([start_by, deliver_by]), secret),
+        let times = [start_by.min(end), deliver_by.min(end)];
+        let mailbox = self.mailbox.as_mut().filter(|_| !self.freezer_handle.is_thawing());
+        let posted = mailbox.and_then(|it| it.post(&mut head, &invocation.payload, times));
+        let head = match posted {
+            Some(_) => Vec::new(),
+            None => Envelope::wrap(&head, &invocation.payload, Some(times), secret),
         };
-        let read = async |this: &mut Self| match is_posted && linux::now() >= start_by {
-            // The worker was paused around the posting. Whether the runtime has dropped the event can't be known.
-            true => Err(Failure::HeldUp),
-            false => read_reply(this, token).await,
+        let is_excused = posted == Some(Posted::PerhapsLate) || is_platforms_timeout(held_up, allowed);
+        let read = async |this: &mut Self| read_reply(this, token).await;
+        let (message, time) = ([&head[..], &invocation.payload], began..end);
+        let mut outcome = match self.exchange(message, start_by, time, output_waits, read).await {
+            Err(Failure::TimedOut) if is_excused => self.explain(Failure::BeganLate, Some(id)).await,
+            Err(Failure::Withdrawn) => {
+                self.log.writer().cancel_run();
+                self.init.kill();
+                return Outcome::timed_out(id, self.timeout_s).after(Duration::ZERO);
+            }
+            Ok((Kind::Result, body)) => Outcome::success(body),
+            Ok((Kind::EarlyResult, body)) => {
+                let _charge = self.freezer_handle.cgroup().charge(body.len() as u64);
+                Box::pin(self.await_ready(token, end.saturating_sub(ANSWER_MARGIN))).await;
+                Outcome::success(body)
+            }
+            Ok((Kind::Late, body)) if body == secret.as_bytes() => {
+                self.log.writer().cancel_run();
+                self.freezer_handle.rest();
+                return Outcome::timed_out(id, self.timeout_s).after(Duration::ZERO);
+            }
+            // The kernel may have taken only a child, for which the handler then failed, or waited in vain.
+            Ok((Kind::Error | Kind::Fatal, _)) | Err(Failure::TimedOut)
+                if matches!(
+                    self.oom_counts.kill_in_this_run(self.freezer_handle.cgroup()),
+                    Some(OomKill::ByMachine)
+                ) =>
+            {
+                self.in_step = false;
+                Outcome::unknown("One of its processes was killed, because its machine ran out of memory")
+            }
+            reply @ (Ok((Kind::Error | Kind::Fatal, _)) | Err(Failure::TimedOut | Failure::Exited(_)))
+                if (matches!(reply, Err(Failure::TimedOut))
+                    || self.freezer_handle.cgroup().grant_can_refuse())
+                    && self.was_refused_memory(began) =>
+            {
+                self.in_step = false;
+                Outcome::unknown("It failed while its worker had no more memory for this account")
+            }
+            Ok((Kind::Error | Kind::Fatal, body)) => reported_error(body),
+            Ok(_) => self.explain(Failure::Garbled(Garbled::OutOfTurn), Some(id)).await,
+            Err(Failure::TimedOut) if !self.was_killed_by_platform() => {
+                Outcome::timed_out(id, self.timeout_s).after(allowed)
+            }
+            Err(failure) => self.explain(failure, Some(id)).await,
         };
-        let mut outcome =
-            match self.exchange(&head, &invocation.payload, began..end, output_waits, read).await {
-                Ok((Kind::Result, body)) => Outcome::success(body),
-                Ok((Kind::EarlyResult, body)) => {
-                    let _charge = self.freezer_handle.cgroup().charge(body.len() as u64);
-                    Box::pin(self.await_ready(token, end.saturating_sub(ANSWER_MARGIN))).await;
-                    Outcome::success(body)
-                }
-                Ok((Kind::Late, body)) if body == secret.as_bytes() => {
-                    self.log.writer().cancel_run();
-                    self.freezer_handle.rest();
-                    return Outcome::timed_out(id, self.timeout_s).after(Duration::ZERO);
-                }
-                // The kernel may have taken only a child, for which the handler then failed, or waited in vain.
-                Ok((Kind::Error | Kind::Fatal, _)) | Err(Failure::TimedOut)
-                    if matches!(
-                        self.oom_counts.kill_in_this_run(self.freezer_handle.cgroup()),
-                        Some(OomKill::ByMachine)
-                    ) =>
-                {
-                    self.in_step = false;
-                    Outcome::unknown("One of its processes was killed, because its machine ran out of memory")
-                }
-                reply
-                @ (Ok((Kind::Error | Kind::Fatal, _)) | Err(Failure::TimedOut | Failure::Exited(_)))
-                    if (matches!(reply, Err(Failure::TimedOut))
-                        || self.freezer_handle.cgroup().grant_can_refuse())
-                        && self.was_refused_memory(began) =>
-                {
-                    self.in_step = false;
-                    Outcome::unknown("It failed while its worker had no more memory for this account")
-                }
-                Ok((Kind::Error | Kind::Fatal, body)) => reported_error(body),
-                Ok(_) => self.explain(Failure::Garbled(Garbled::OutOfTurn), Some(id)).await,
-                Err(Failure::TimedOut) if !self.was_killed_by_platform() => {
-                    Outcome::timed_out(id, self.timeout_s).after(allowed)
-                }
-                Err(failure) => self.explain(failure, Some(id)).await,
-            };
         outcome.stream_type = self.stream_type.take();
         if outcome.ending == Ending::PlatformError && self.has_outgrown_worker(began) {
             outcome = Outcome::outgrew_worker();
@@ -238,8 +248,8 @@ impl Sandbox {
     /// Sends a message, and reads the reply within `time`.
     async fn exchange(
         &mut self,
-        head: &[u8],
-        body: &[u8],
+        [head, body]: [&[u8]; 2],
+        start_by: Duration,
         time: Range<Duration>,
         output_waits: impl FnOnce() -> OutputWaits,
         read_reply: impl AsyncFnOnce(&mut Self) -> Result<(Kind, Bytes), Failure>,
@@ -252,7 +262,19 @@ impl Sandbox {
                 // If the write fails the sandbox is dead, and the read will tell how it died.
                 if !head.is_empty() {
                     let descriptors = self.mailbox.as_mut().map(Mailbox::bypass).unwrap_or_default();
-                    let _ = self.channel.write_all(head, body, &descriptors).await;
+                    let mut write = pin!(self.channel.write_all(head, body, &descriptors));
+                    // Init drops a late event whole, but only if it has passed on none of it.
+                    let mut is_partly_sent = false;
+                    poll_fn(|context| {
+                        if std::mem::replace(&mut is_partly_sent, true)
+                            && linux::now() >= start_by
+                            && stalled() > MAX_HOLD_UP
+                        {
+                            return Poll::Ready(Err(Failure::Withdrawn));
+                        }
+                        write.as_mut().poll(context).map(|_| Ok(()))
+                    })
+                    .await?;
                 }
                 is_sent.set(true);
                 read_reply(self).await
@@ -454,7 +476,8 @@ impl Sandbox {
         // The sandbox may never read it, and so keep it after its keepers have gone.
         let _charge = self.freezer_handle.cgroup().charge(body.len() as u64);
         let read = async |this: &mut Self| this.read_reply_after(Vec::new(), Token::NONE).await;
-        let reply = self.exchange(&head, &body, began..end, OutputWaits::default, read).await;
+        let reply =
+            self.exchange([&head, &body], Duration::MAX, began..end, OutputWaits::default, read).await;
         self.log.catch_up(end).await;
         reply
     }
@@ -571,7 +594,12 @@ impl Sandbox {
                     self.memory_mb
                 ),
             ),
-            (Failure::HeldUp, _) => return Outcome::unknown("Its time ran out while its worker was held up"),
+            (Failure::HeldUp | Failure::Withdrawn, _) => {
+                return Outcome::unknown("Its time ran out while its worker was held up");
+            }
+            (Failure::BeganLate, _) => {
+                return Outcome::unknown("Its time ran out after its start was held up by the platform");
+            }
             (Failure::TimedOut, _) => {
                 let seconds = limits::init_timeout(self.timeout_s).as_secs();
                 ("Sandbox.Timedout", format!("Init timed out after {seconds}.00 seconds"))

@@ -39,7 +39,7 @@ use waiters::Waiter;
 /// - to carry out effects in order, and before it replies to any caller;
 /// - to call [`finish`](Self::finish) once for each sandbox that a lease is given, when the code has answered,
 ///   is dead or will never be given the payload;
-/// - to start no run that is [too late](Run::is_too_late) or past its lease's [`expiry`](Self::expiry), to kill a run at
+/// - to start no run that is [too late](Run::is_too_late), has no [permit](lease::HeldPermit) or is past its lease's [`expiry`](Self::expiry), to kill a run at
 ///   that expiry, and to have the kernel do so by [`GUARD_GRACE`](lease::time::GUARD_GRACE) later if the worker itself can't.
 #[derive(Clone, Debug, Hash)]
 pub struct Scheduler {

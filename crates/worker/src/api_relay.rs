@@ -25,6 +25,7 @@ use tokio::time::{sleep, timeout};
 use wire::{Identity, Stream};
 
 use crate::descriptors::Quota;
+use crate::frontend_watch::FrontendWatch;
 
 /// The size of each of a connection's four socket buffers. The kernel would otherwise let them grow to megabytes.
 const BUFFER_BYTES: usize = 64 << 10;
@@ -52,7 +53,14 @@ pub fn start(
     sockopt::set_socket_linger(&listener, Some(Duration::ZERO))?;
     let serve = async move || {
         let listener = TcpListener::from_std(listener).expect("an event loop is running");
-        let relay = Rc::new(Relay { identity, frontends, accounts, grants, connections: Quota::new(share) });
+        let relay = Rc::new(Relay {
+            identity,
+            frontends,
+            watch: FrontendWatch::default(),
+            accounts,
+            grants,
+            connections: Quota::new(share),
+        });
         loop {
             match listener.accept().await {
                 Ok((socket, _)) => drop(tokio::task::spawn_local(relay.clone().serve(socket))),
@@ -67,6 +75,7 @@ pub fn start(
 struct Relay {
     identity: Identity,
     frontends: Frontends,
+    watch: FrontendWatch,
     accounts: Accounts,
     grants: Arc<NetworkGrants>,
     connections: Quota,
@@ -112,17 +121,23 @@ impl Relay {
         if sandbox.peek(&mut [0]).await? == 0 {
             return Ok(());
         }
-        let mut frontend = self.connect().await?;
+        let (address, mut frontend) = self.connect().await?;
         limit_buffers(frontend.socket())?;
         let greeting = serde_json::to_vec(caller)?;
         let length = u16::try_from(greeting.len()).map_err(io::Error::other)?;
         frontend.write_all(&[&length.to_be_bytes(), &greeting[..]].concat()).await?;
-        copy_bidirectional_with_sizes(&mut sandbox, &mut frontend, BUFFER_BYTES / 2, BUFFER_BYTES / 2)
-            .await
-            .map(drop)
+        let copy =
+            copy_bidirectional_with_sizes(&mut sandbox, &mut frontend, BUFFER_BYTES / 2, BUFFER_BYTES / 2);
+        tokio::select! {
+            copied = copy => return copied.map(drop),
+            () = self.watch.falls_silent(&self.identity, address) => {}
+        }
+        // With a reset, the kernel drops a request that it has yet to deliver.
+        sockopt::set_socket_linger(frontend.socket(), Some(Duration::ZERO))?;
+        Err(io::ErrorKind::TimedOut.into())
     }
 
-    async fn connect(&self) -> io::Result<Stream> {
+    async fn connect(&self) -> io::Result<(SocketAddr, Stream)> {
         let mut frontends =
             Vec::from_iter(self.frontends.lock().expect("nothing panics while holding it").clone());
         frontends.shuffle(&mut rand::rng());
@@ -130,7 +145,7 @@ impl Relay {
             if turn > 0 {
                 sleep(ATTEMPT_INTERVAL * turn).await;
             }
-            wire::connect_to_shared_port(&self.identity, address).await
+            wire::connect_to_shared_port(&self.identity, address).await.map(|stream| (address, stream))
         };
         if frontends.is_empty() {
             return Err(io::ErrorKind::NotFound.into());

@@ -20,6 +20,7 @@ use wire::{Identity, Limits, Listener, Receiver, Sender, Stream};
 use crate::Worker;
 use crate::backend::Backend;
 use crate::outlet::Outlet;
+use crate::permits::PermitRequests;
 
 const PLACEMENT_LINK: Limits = Limits { max_buffered_bytes: 64 << 20, silence: PLACEMENT_LINK_SILENCE };
 const CALLER_LINK: Limits = Limits { max_buffered_bytes: 128 << 20, silence: WORKER_LINK_SILENCE };
@@ -103,11 +104,13 @@ async fn follow<B: Backend>(
     state.scheduler.link_lost(placement);
 }
 
-/// Runs go on if the link breaks: killing a checkout half way helps nobody.
+/// Runs that have begun go on if the link breaks: killing a checkout half way helps nobody.
 async fn serve_caller<B: Backend>(worker: Rc<Worker<B>>, stream: Stream) {
     let (sender, mut receiver) = wire::link::<Reply, WorkerRequest>(stream, CALLER_LINK);
     let tasks = &worker.tasks;
     let outlets = Rc::new(RefCell::new(FxHashMap::<Ticket, Rc<Outlet>>::default()));
+    let link = sender.clone();
+    let permits = Rc::new(PermitRequests::new(move |request| link.send(request)));
     while let Ok((request, payload)) = receiver.recv_with_payload().await {
         match request {
             WorkerRequest::Introduce(address) => worker.backend.add_frontend(address),
@@ -126,7 +129,8 @@ async fn serve_caller<B: Backend>(worker: Rc<Worker<B>>, stream: Stream) {
                     outlets.borrow_mut().insert(ticket, outlet);
                     outlets.clone()
                 });
-                let (reply, sender, worker) = (worker.begin(run, outlet), sender.clone(), worker.clone());
+                let (reply, sender, worker) =
+                    (worker.begin(run, outlet, permits.clone()), sender.clone(), worker.clone());
                 worker.in_flight.begin();
                 // Awaited within the block, the run's future would be stored twice over.
                 tasks.spawn(reply.then(async move |reply| {
@@ -149,8 +153,10 @@ async fn serve_caller<B: Backend>(worker: Rc<Worker<B>>, stream: Stream) {
                 _ = outlets.borrow().get(&ticket).inspect(|it| it.add_credit(bytes, client_delay))
             }
             WorkerRequest::Abandon(ticket) => _ = outlets.borrow().get(&ticket).inspect(|it| it.abandon()),
+            WorkerRequest::MayStart(ticket, is_renewed) => permits.answer(ticket, is_renewed),
         }
     }
+    permits.close();
     outlets.borrow().values().for_each(|outlet| outlet.abandon());
 }
 

@@ -3,10 +3,11 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use lease::Time;
+use lease::tuning::{ORDINARY_CODE_WAIT, ORDINARY_DELAY, PERMIT_REQUEST_TIMEOUT};
+use lease::{HeldPermit, Time};
 use model::{Ending, Outcome, WorkerTiming};
 use protocol::{Lease, Refusal, Reply, Run};
-use sandbox::Deadlines;
+use sandbox::{Deadlines, is_platforms_timeout};
 use scheduler::{Failure, RunEnd, SandboxId, Seat, Wait};
 use tokio::sync::oneshot;
 use tokio::task::spawn_local;
@@ -15,6 +16,7 @@ use tokio::time::timeout;
 use crate::backend::{Backend, Sandbox};
 use crate::effects::{Assignment, Body, State};
 use crate::outlet::Outlet;
+use crate::permits::PermitRequests;
 use crate::run_queue::Turn;
 use crate::{Worker, now};
 
@@ -35,6 +37,7 @@ impl<B: Backend> Worker<B> {
         self: &Rc<Self>,
         mut run: Box<Run>,
         outlet: Option<Rc<Outlet>>,
+        permits: Rc<PermitRequests>,
     ) -> impl Future<Output = Reply> + use<B> {
         let arrived = now();
         let entrance = match self.run_queues.enter(run.lease.version, arrived) {
@@ -53,12 +56,12 @@ impl<B: Backend> Worker<B> {
             };
             let result = match admitted {
                 Ok(admission) => {
-                    worker.run(admission, &run, outlet.as_deref(), arrived + queued, queued).await
+                    worker.run(admission, &run, outlet.as_deref(), &permits, arrived + queued, queued).await
                 }
                 Err(refusal) => Err(Failure::Refused(refusal)),
             };
             let after_waiting = |outcome| worker.fail_in_init(&run, outcome, now() - arrived);
-            let outcome = match result {
+            let outcome = match result.map_err(|failure| excuse_init(failure, &run)) {
                 Ok(outcome) => outcome,
                 Err(Failure::Init(outcome)) => after_waiting(outcome.of_init_for(&run.invocation)),
                 Err(Failure::InitTooSlow { timeout_s }) => after_waiting(
@@ -101,6 +104,7 @@ impl<B: Backend> Worker<B> {
         mut admission: Admission,
         run: &Run,
         outlet: Option<&Outlet>,
+        permits: &PermitRequests,
         arrived: Time,
         queued: Duration,
     ) -> Result<Outcome, Failure> {
@@ -126,25 +130,57 @@ impl<B: Backend> Worker<B> {
             });
         };
 
-        // The order matters. Were we stopped between reading the clock and handing over the payload, only a
-        // guard that was already set would end the run in time.
-        let watch = self.watch(&run.lease, id);
-        let (began, deadline) = (now(), run.deadline(arrived));
-        if run.is_too_late(arrived, began) || began >= watch.expiry {
-            self.finish(&run.lease, id, sandbox, RunEnd::Reusable);
-            return Err(Failure::Refused(Refusal::Expired));
-        }
-        self.runs.increment(1);
         sandbox.set_concurrency_limit(run.lease.tenant_limit);
-        let deadlines = Deadlines {
-            start_by: run.start_by.min(watch.expiry).into(),
-            deliver_by: self.deliver_by(run, queued).min(watch.expiry).into(),
-            end: deadline.into(),
-        };
-        let outcome = match outlet {
-            None => sandbox.invoke(&run.invocation, deadlines).await,
-            // Boxed, so as not to enlarge the future of every other run.
-            Some(outlet) => Box::pin(sandbox.invoke_streaming(&run.invocation, deadlines, outlet)).await,
+        let (mut permit, ready, deadline) = (HeldPermit::of(run), now(), run.deadline(arrived));
+        let mut is_counted = false;
+        let (watch, began, outcome) = loop {
+            // The order matters. Were we stopped between reading the clock and handing over the payload, only a
+            // guard that was already set would end the run in time.
+            let watch = self.watch(&run.lease, id);
+            let (began, last_start) = (now(), run.start_by.min(watch.expiry));
+            let is_too_late = run.is_too_late(arrived, began) || began >= watch.expiry;
+            let Some(permitted_until) = permit.start_by(began).filter(|_| !is_too_late) else {
+                drop(watch);
+                let within = PERMIT_REQUEST_TIMEOUT.min(last_start - began);
+                if is_too_late || !Box::pin(permits.ask(run.ticket, permit.request(began), within)).await {
+                    self.finish(&run.lease, id, sandbox, RunEnd::Reusable);
+                    return Err(Failure::Refused(Refusal::Expired));
+                }
+                if !sandbox.is_usable() {
+                    self.finish(&run.lease, id, sandbox, RunEnd::Broken);
+                    return Err(Failure::Refused(Refusal::Gone));
+                }
+                permit.renew();
+                continue;
+            };
+            if !std::mem::replace(&mut is_counted, true) {
+                self.runs.increment(1);
+            }
+            let timeout = self.timeout_of(run);
+            let for_code =
+                wait.map_or(Duration::ZERO, |it: Wait| it.for_code.saturating_sub(ORDINARY_CODE_WAIT));
+            let delay = delay_on_its_way(run, timeout) + for_code + (began - ready);
+            // A synchronous caller gives up at the start-by time. A queued event's, whose budget alone is longer than the timeout,
+            // waits for a whole run after it. Cutting that payload off would leave the runtime waiting until it timed out.
+            let deliver_by = if run.budget + queued > timeout { run.lease.end } else { run.start_by };
+            let deadlines = Deadlines {
+                start_by: last_start.min(permitted_until).into(),
+                deliver_by: deliver_by.min(watch.expiry).into(),
+                end: deadline.into(),
+                held_up: delay.min(timeout.saturating_sub(deadline - began)),
+            };
+            let outcome = match outlet {
+                None => sandbox.invoke(&run.invocation, deadlines).await,
+                // Boxed, so as not to enlarge the future of every other run.
+                Some(outlet) => Box::pin(sandbox.invoke_streaming(&run.invocation, deadlines, outlet)).await,
+            };
+            // An event that reached the sandbox too late for its permit has been dropped there, and is passed on again.
+            if outcome.timed_out_after_ms != Some(0)
+                || permit.start_by(now()).is_some()
+                || !sandbox.is_usable()
+            {
+                break (watch, began, outcome);
+            }
         };
         self.count(run, &outcome, now() - began, wait.is_some());
         let (worker, lease) = (self.clone(), run.lease);
@@ -184,16 +220,9 @@ impl<B: Backend> Worker<B> {
         Ok(Outcome { cold_start_us: wait.map(|_| micros(began - arrived)), timing, ..outcome })
     }
 
-    /// A synchronous caller gives up at the start-by time. A queued event's, whose budget alone is longer than the timeout,
-    /// waits for a whole run after it. Cutting that payload off would leave the runtime waiting until it timed out.
-    fn deliver_by(&self, run: &Run, queued: Duration) -> Time {
+    fn timeout_of(&self, run: &Run) -> Duration {
         let state = self.state.borrow();
-        let version = state.scheduler.version(run.lease.version);
-        if version.is_some_and(|it| run.budget + queued > it.timeout()) {
-            run.lease.end
-        } else {
-            run.start_by
-        }
+        state.scheduler.version(run.lease.version).expect("a version that has a sandbox has a pool").timeout()
     }
 
     /// Must come before the seat is freed, or the next run could seem to overlap this one.
@@ -232,6 +261,20 @@ impl<B: Backend> State<B> {
             Body::Idle(sandbox) => sandbox,
             _ => panic!("sandbox {id:?} was given to a second invoke"),
         }
+    }
+}
+
+/// How much of its timeout the platform took, beyond the ordinary, to bring an invoke to the scheduler.
+fn delay_on_its_way(run: &Run, timeout: Duration) -> Duration {
+    timeout.saturating_sub(run.budget + ORDINARY_DELAY)
+}
+
+/// An init is not called too slow if its invoke came late. No handler has run, so that is safe to retry.
+fn excuse_init(failure: Failure, run: &Run) -> Failure {
+    let Failure::InitTooSlow { timeout_s } = failure else { return failure };
+    match is_platforms_timeout(delay_on_its_way(run, Duration::from_secs(timeout_s.into())), run.budget) {
+        true => Failure::Refused(Refusal::Expired),
+        false => failure,
     }
 }
 

@@ -17,6 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use super::*;
 use crate::backend::{Monitor, Sandbox, Template};
+use crate::permits::PermitRequests;
 
 const HOST: HostId = HostId(7);
 const OWNER: PlacementId = PlacementId(0);
@@ -219,7 +220,11 @@ impl Rig {
         };
         let invocation = Invocation { payload: takes.as_millis().to_string().into(), ..Default::default() };
         let start = Some(Arc::new(Version { id: lease.version, timeout_s: 1, ..Version::default() }));
-        Box::new(Run { ticket: 0, lease, start, budget, start_by: lease.end, invocation })
+        Box::new(Run { ticket: 0, lease, start, budget, start_by: lease.end, permit_until: None, invocation })
+    }
+
+    fn begin(&self, run: Box<Run>) -> impl Future<Output = Reply> + use<> {
+        self.worker.begin(run, None, Rc::new(PermitRequests::new(|_| {})))
     }
 
     fn renew(&self, until: Time) {
@@ -235,7 +240,7 @@ impl Rig {
 
     /// Says which sandbox answered.
     async fn invoke(&self, seat: SeatNumber, version: u64) -> u64 {
-        match self.worker.begin(self.lease(seat, version, Duration::ZERO, AMPLE), None).await {
+        match self.begin(self.lease(seat, version, Duration::ZERO, AMPLE)).await {
             Reply::Done(_, outcome) => str::from_utf8(&outcome.payload).unwrap().parse().unwrap(),
             other => panic!("{other:?}"),
         }
@@ -278,7 +283,7 @@ async fn a_run_is_killed_at_its_deadline_and_its_sandbox_replaced() {
     with_admitted_worker(async |rig| {
         let first = rig.invoke(0, 1).await;
         rig.heard.borrow_mut().clear();
-        let reply = rig.worker.begin(rig.lease(0, 1, AMPLE * 2, BRIEF * 5), None).await;
+        let reply = rig.begin(rig.lease(0, 1, AMPLE * 2, BRIEF * 5)).await;
         assert!(timed_out_after_ms(&reply) > Some(0), "{reply:?}");
 
         // A timeout is answered before its seat is free.
@@ -295,7 +300,7 @@ async fn a_run_that_is_read_after_its_callers_deadline_never_begins() {
         rig.invoke(0, 1).await;
         let run = Box::new(Run { start_by: now(), ..*rig.lease(0, 1, Duration::ZERO, AMPLE) });
 
-        assert_eq!(rig.worker.begin(run, None).await, Reply::Refused(0, Refusal::Expired));
+        assert_eq!(rig.begin(run).await, Reply::Refused(0, Refusal::Expired));
     })
     .await;
 }
@@ -305,7 +310,7 @@ async fn the_guard_is_set_while_a_run_lives_and_only_then() {
     with_admitted_worker(async |rig| {
         let run = rig.lease(0, 1, BRIEF * 5, AMPLE);
         let (end, guard) = (run.lease.end, &rig.worker.backend.kill_all_at);
-        let reply = spawn_local(rig.worker.begin(run, None));
+        let reply = spawn_local(rig.begin(run));
 
         until(|| guard.get().is_some()).await;
         assert!((end..=end + GUARD_GRACE).contains(&guard.get().unwrap()));
@@ -322,7 +327,7 @@ async fn a_lease_that_has_lapsed_does_not_start() {
         let mut run = rig.lease(0, 1, Duration::ZERO, AMPLE);
         run.lease.renew_by = now();
 
-        assert_eq!(rig.worker.begin(run, None).await, Reply::Refused(0, Refusal::Expired));
+        assert_eq!(rig.begin(run).await, Reply::Refused(0, Refusal::Expired));
     })
     .await;
 }
@@ -334,7 +339,7 @@ async fn a_renewal_that_is_just_too_late_leaves_a_lapsed_run_its_time_to_die() {
         let (lapse, guard) = (now() + BRIEF * 15, &rig.worker.backend.kill_all_at);
         rig.renew(lapse);
         run.lease.renew_by = now() + BRIEF;
-        spawn_local(rig.worker.begin(run, None));
+        spawn_local(rig.begin(run));
         until(|| now() > lapse).await;
 
         rig.renew(now() + AMPLE);
@@ -350,7 +355,7 @@ async fn a_renewal_that_is_just_too_late_leaves_a_lapsed_run_its_time_to_die() {
 async fn an_init_that_outlasts_its_invoke_serves_the_next() {
     with_admitted_worker(async |rig| {
         let slow_init = rig.worker.backend.init_ends.acquire().await;
-        let reply = rig.worker.begin(rig.lease(0, 1, Duration::ZERO, BRIEF * 5), None).await;
+        let reply = rig.begin(rig.lease(0, 1, Duration::ZERO, BRIEF * 5)).await;
         assert_eq!((timed_out_after_ms(&reply), rig.holds(0)), (Some(0), Holding::Starting(VersionId(1))));
 
         drop(slow_init);
@@ -366,7 +371,7 @@ async fn an_init_that_uses_no_cpu_lets_the_next_start_begin() {
     with_admitted_worker(async |rig| {
         let _blocked = rig.worker.backend.init_ends.acquire().await;
         for seat in 0..3 {
-            spawn_local(rig.worker.begin(rig.lease(seat, 1, Duration::ZERO, AMPLE), None));
+            spawn_local(rig.begin(rig.lease(seat, 1, Duration::ZERO, AMPLE)));
         }
         until(|| rig.worker.backend.starts.get() == 3).await;
     })
@@ -377,7 +382,7 @@ async fn an_init_that_uses_no_cpu_lets_the_next_start_begin() {
 async fn code_that_does_not_arrive_is_not_blamed_on_the_function() {
     with_admitted_worker(async |rig| {
         let _store_is_down = rig.worker.backend.code_arrives.acquire().await;
-        let reply = rig.worker.begin(rig.lease(0, 1, Duration::ZERO, BRIEF), None).await;
+        let reply = rig.begin(rig.lease(0, 1, Duration::ZERO, BRIEF)).await;
         assert_eq!((reply, rig.holds(0)), (Reply::Refused(0, Refusal::CodeUnavailable), Holding::Nothing));
     })
     .await;
@@ -409,6 +414,26 @@ async fn short_of_memory_the_longest_idle_goes_first() {
 
         until(|| rig.holds(1) == Holding::Nothing).await;
         assert!(matches!(rig.holds(0), Holding::Idle { .. }));
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "local")]
+async fn a_run_whose_permit_has_expired_begins_only_if_its_caller_renews_it() {
+    with_admitted_worker(async |rig| {
+        for answer in [Some(true), Some(false), None] {
+            let run = Box::new(Run { permit_until: Some(now()), ..*rig.lease(0, 1, Duration::ZERO, AMPLE) });
+            let (link, mut requests) = tokio::sync::mpsc::unbounded_channel();
+            let permits = Rc::new(PermitRequests::new(move |_| _ = link.send(())));
+            let reply = rig.worker.begin(run, None, permits.clone());
+            spawn_local(async move {
+                while requests.recv().await.is_some() {
+                    answer.map_or_else(|| permits.close(), |is_renewed| permits.answer(0, is_renewed));
+                }
+            });
+
+            assert_eq!(matches!(reply.await, Reply::Done(..)), answer == Some(true));
+        }
     })
     .await;
 }

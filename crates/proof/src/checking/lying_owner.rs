@@ -114,6 +114,7 @@ impl Model for LyingOwner {
                     start,
                     budget: Duration::from_secs(1),
                     start_by: Time(u64::MAX),
+                    permit_until: None,
                     invocation: Default::default(),
                 };
                 if let Ok(idle) = state.scheduler.admit(&run, NOW, &mut out) {

@@ -170,7 +170,10 @@ impl Judge {
         if let Some(Err(error)) = self.call(call).answer {
             self.condemn(Promise::TrueAnswers, format!("{call} ran after it was answered {error:?}"));
         }
-        let Record { arrived, timeouts: (_, timeout), .. } = *self.call(call);
+        let Record { arrived, timeouts: (_, timeout), first_run, .. } = *self.call(call);
+        if self.call(first_run.unwrap_or(call)).answer.is_some() {
+            self.condemn(Promise::NothingStartsLate, format!("{call} began after its client was answered"));
+        }
         if now - arrived > timeout + timeout / DRIFT {
             self.condemn(
                 Promise::NothingStartsLate,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lease::{AcquireWindow, Admission, Budget, Call, CallEvent, Reach, Step, Time};
+use lease::{AcquireWindow, Admission, Budget, Call, CallEvent, IssuedPermit, Reach, Step, Time};
 use model::{AuthContext, Epoch, InvokeError, PartitionId};
 use protocol::*;
 
@@ -29,6 +29,8 @@ pub(super) struct OpenCall {
     /// That of its latest acquire or run.
     ticket: Ticket,
     waits_for: Wait,
+    /// That of the run that it has sent, until the worker has refused it or said how it ended.
+    pub permit: IssuedPermit,
     /// While it waits for a run that may be run again.
     pub hedged: Option<Hedged>,
 }
@@ -43,13 +45,24 @@ enum Wait {
     Owner(Option<Node>),
     Ping(Node),
     Run(Node),
+    PermitsToExpire,
 }
 
 impl OpenCall {
     pub fn second_run(&self, second: CallId, first_is_under_way: bool, now: Time) -> (Self, Step) {
         let (protocol, step) = self.protocol.second_run(first_is_under_way, now);
         let waits_for = Wait::Owner(None);
-        (Self { protocol, ticket: second.ticket(), waits_for, hedged: None, ..self.clone() }, step)
+        (
+            Self {
+                protocol,
+                ticket: second.ticket(),
+                waits_for,
+                hedged: None,
+                permit: IssuedPermit::default(),
+                ..self.clone()
+            },
+            step,
+        )
     }
 }
 
@@ -81,6 +94,7 @@ impl World {
             pass,
             ticket: call.ticket(),
             waits_for: Wait::Owner(None),
+            permit: IssuedPermit::default(),
             hedged: None,
         };
         self.caller(node).calls.insert(call, open);
@@ -203,6 +217,17 @@ impl World {
             Reply::Done(ticket, outcome) => {
                 _ = self.answer(node, ticket, Wait::Run(worker), CallEvent::Done(outcome))
             }
+            Reply::AskToStart(ticket, term) => {
+                let now = self.clock(node);
+                let open = self.caller(node).calls.get_mut(&CallId::of(ticket));
+                let open = open.filter(|open| (open.ticket, open.waits_for) == (ticket, Wait::Run(worker)));
+                let is_renewed = open.map(|open| open.permit.renew(term, now)).is_some();
+                self.send_to(
+                    node,
+                    worker,
+                    Packet::WorkerRequest(WorkerRequest::MayStart(ticket, is_renewed)),
+                );
+            }
             Reply::StreamStarted(_) | Reply::Chunk(_) => unreachable!("no simulated run streams"),
             Reply::Refused(ticket, why) => {
                 _ = self.answer(node, ticket, Wait::Run(worker), CallEvent::Refused(why))
@@ -216,6 +241,7 @@ impl World {
         let open = self.callers[&node].calls.get(&call);
         let is_awaited = open.is_some_and(|open| (open.ticket, open.waits_for) == (ticket, wait));
         if is_awaited {
+            self.open_call(node, call).permit = IssuedPermit::default();
             self.advance(node, call, event);
         }
         is_awaited
@@ -232,6 +258,7 @@ impl World {
 
     pub(super) fn handle(&mut self, node: Node, call: CallId, event: CallEvent) {
         let (now, open) = (self.clock(node), self.open_call(node, call));
+        open.protocol.outwait(open.permit);
         let step = open.protocol.handle(event, now);
         self.return_unused(node, call);
         self.take_step(node, call, step);
@@ -289,7 +316,8 @@ impl World {
                 self.offer(node, worker);
                 until
             }
-            Step::Send { budget: Budget { run_for: budget, start_by }, until } => {
+            Step::Send { budget: Budget { run_for: budget, start_by, permit_until, permit }, until } => {
+                open.permit = permit;
                 let Grant { lease, worker, start, .. } = grant();
                 open.waits_for = Wait::Run(Node::at(worker));
                 let run = Run {
@@ -298,6 +326,7 @@ impl World {
                     start,
                     budget,
                     start_by,
+                    permit_until: Some(permit_until),
                     invocation: Default::default(),
                 };
                 self.send_to(
@@ -306,6 +335,11 @@ impl World {
                     Packet::WorkerRequest(WorkerRequest::Run(Box::new(run))),
                 );
                 self.hedge_if_allowed(node, call, until)
+            }
+            Step::Wait { until } => {
+                open.waits_for = Wait::PermitsToExpire;
+                // Converting between clocks may round down.
+                until + Duration::from_micros(2)
             }
             Step::Finish(result) => {
                 self.caller(node).calls.remove(&call);

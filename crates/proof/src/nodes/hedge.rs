@@ -70,6 +70,8 @@ impl World {
             }
             HedgeStep::Finish(event) => {
                 if let Some(second) = self.open_call(node, call).hedged.take().and_then(|it| it.second) {
+                    let permit = self.open_call(node, second).permit;
+                    self.open_call(node, call).protocol.outwait(permit);
                     self.open_call(node, second).protocol.give_back();
                     self.return_unused(node, second);
                     self.release_slot(node, second);

@@ -4,8 +4,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lease::Time;
 use lease::time::{GUARD_GRACE, HEARTBEAT, KILL_TIME};
+use lease::tuning::PERMIT_REQUEST_TIMEOUT;
+use lease::{HeldPermit, Time};
 use model::{Outcome, PlacementId, VersionId};
 use protocol::*;
 use scheduler::{Failure, RunEnd, SandboxId, Scheduler, SchedulerConfig, Seat, WorkerEffect};
@@ -30,11 +31,14 @@ struct Job {
     arrived: Time,
     sandbox: Option<SandboxId>,
     phase: Phase,
+    permit: HeldPermit,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
 enum Phase {
     NotBegun,
+    /// It has asked for its permit to be renewed, and is refused if it is tended before that.
+    Asking,
     Running,
     /// It has timed out, and its code is still running.
     Dying,
@@ -84,7 +88,11 @@ impl World {
         let placement = PlacementId(port.peer.index());
         match (port.peer, packet) {
             (Node::Placement(_), Packet::Closed) => self.worker(port.node).scheduler.link_lost(placement),
-            (_, Packet::Opened | Packet::Closed) => {}
+            (_, Packet::Opened) => {}
+            (_, Packet::Closed) => self.end_asking(port, |_| true, false),
+            (_, Packet::WorkerRequest(WorkerRequest::MayStart(ticket, is_renewed))) => {
+                self.end_asking(port, |asked| asked == ticket, is_renewed)
+            }
             (_, Packet::ToHost(message)) => {
                 self.schedule(port.node, |scheduler, now, out| scheduler.handle(placement, message, now, out))
             }
@@ -95,7 +103,7 @@ impl World {
     }
 
     pub fn worker_tends(&mut self, node: Node, seat: Seat) {
-        let Job { run, arrived, sandbox, phase, .. } = self.workers[&node].jobs[&seat].clone();
+        let Job { caller, run, arrived, sandbox, phase, permit } = self.workers[&node].jobs[&seat].clone();
         let (ticket, call, id) =
             (run.ticket, CallId::of(run.ticket), sandbox.expect("it has been given one"));
         let sandbox = self.workers[&node].sandboxes[&id];
@@ -111,6 +119,15 @@ impl World {
                 (Reply::Refused(ticket, Refusal::Expired), RunEnd::Reusable)
             }
             Phase::NotBegun if has_lapsed => (Reply::Refused(ticket, Refusal::Expired), RunEnd::Reusable),
+            Phase::NotBegun if permit.start_by(self.clock(node)).is_none() => {
+                let (now, job) = (self.clock(node), self.job(node, seat));
+                job.phase = Phase::Asking;
+                let request = Reply::AskToStart(ticket, job.permit.request(now));
+                self.send(caller, Packet::Reply(request));
+                let gives_up = self.when(node, run.deadline(arrived).min(now + PERMIT_REQUEST_TIMEOUT));
+                return self.agenda.set(Event::WorkerTends(node, seat), gives_up);
+            }
+            Phase::Asking => (Reply::Refused(ticket, Refusal::Expired), RunEnd::Reusable),
             Phase::NotBegun => {
                 self.set_guard(node, &run.lease);
                 self.note(node, format_args!("{call} runs version {}", sandbox.version));
@@ -141,9 +158,23 @@ impl World {
         };
         let now = self.now;
         self.sandbox(node, id).used_at = now;
-        let caller = self.remove_job(node, seat).caller;
+        self.remove_job(node, seat);
         self.schedule(node, |scheduler, now, out| scheduler.finish(&run.lease, id, end, now, out));
         self.send(caller, Packet::Reply(reply));
+    }
+
+    fn end_asking(&mut self, caller: Port, is_meant: impl Fn(Ticket) -> bool, is_renewed: bool) {
+        let asks = |job: &Job| job.caller == caller && job.phase == Phase::Asking && is_meant(job.run.ticket);
+        let seats =
+            self.workers[&caller.node].jobs.iter().filter(|(_, job)| asks(job)).map(|(&seat, _)| seat);
+        for seat in seats.collect::<Vec<_>>() {
+            if is_renewed {
+                let job = self.job(caller.node, seat);
+                job.permit.renew();
+                job.phase = Phase::NotBegun;
+            }
+            self.after(Duration::ZERO, Event::WorkerTends(caller.node, seat));
+        }
     }
 
     pub fn handler_answers(&mut self, node: Node, seat: Seat) {
@@ -153,8 +184,10 @@ impl World {
     }
 
     fn tend_watchdog(&mut self, node: Node) {
-        let is_renewable =
-            |job: &&Job| job.phase != Phase::NotBegun && job.run.lease.renew_by < job.run.lease.end;
+        let is_renewable = |job: &&Job| {
+            !matches!(job.phase, Phase::NotBegun | Phase::Asking)
+                && job.run.lease.renew_by < job.run.lease.end
+        };
         let jobs = self.workers[&node].jobs.values().filter(is_renewable);
         for (lease, id) in jobs.filter_map(|job| Some((job.run.lease, job.sandbox?))).collect::<Vec<_>>() {
             if (self.set_guard(node, &lease)..lease.end).contains(&self.clock(node)) {
@@ -252,7 +285,14 @@ impl World {
         let admitted = self.worker(node).scheduler.admit(&run, arrived, &mut effects);
         let ticket = run.ticket;
         if admitted.is_ok() {
-            let job = Job { caller, run, arrived, sandbox: None, phase: Phase::NotBegun };
+            let job = Job {
+                permit: HeldPermit::of(&run),
+                caller,
+                run,
+                arrived,
+                sandbox: None,
+                phase: Phase::NotBegun,
+            };
             if self.worker(node).jobs.insert(seat, job).is_some() {
                 self.judge.condemn(Promise::OneRunASandbox, format!("{seat:?} was given a second run"));
             }

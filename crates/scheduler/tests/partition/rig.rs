@@ -347,6 +347,7 @@ fn run_of(Grant { lease, start, .. }: Grant) -> Run {
         start,
         budget: Duration::from_secs(900),
         start_by: lease.end,
+        permit_until: None,
         invocation: Invocation::default(),
     }
 }

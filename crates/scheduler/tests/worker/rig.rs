@@ -133,6 +133,7 @@ impl Rig {
             start: Some(version.clone()),
             budget: BUDGET,
             start_by: Time(u64::MAX),
+            permit_until: None,
             invocation: Invocation::default(),
         };
         match self.step(|scheduler, now, out| scheduler.admit(&run, now, out)) {

@@ -246,8 +246,15 @@ impl Callers {
         let sleep_us = micros(self.plan.calls[call].1.draw(&mut self.rng));
         let payload = probe::Request { token: ticket, sleep_us, ..probe::Request::default() }.to_json();
         let budget = Duration::from_secs(timeout_s.into());
-        let run =
-            Run { ticket, lease, start, budget, start_by: lease.end, invocation: Invocation::default() };
+        let run = Run {
+            ticket,
+            lease,
+            start,
+            budget,
+            start_by: lease.end,
+            permit_until: None,
+            invocation: Invocation::default(),
+        };
         self.workers[&worker].send_with_payload(&WorkerRequest::Run(Box::new(run)), &payload.into());
     }
 

@@ -1,0 +1,108 @@
+"""No run begins after its caller was answered, and one that the platform began late is not blamed for its timeout."""
+
+import ctypes
+import json
+import os
+import socket
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from signal import SIGCONT, SIGSTOP
+
+import pytest
+from harness import Hold, eventually, zip_of
+
+PIDFD_GETFD = 438
+UNKNOWN = "Lanternfish.OutcomeUnknown"
+HELD_IN_INIT = """
+import os, time
+
+os.mknod(held := "/tmp/" + os.environ["HOLD"])
+while os.path.exists(held):
+    time.sleep(0.02)
+
+def handler(event, context):
+    return "done"
+"""
+
+
+@contextmanager
+def paused(cluster, nodes):
+    for node in nodes:
+        cluster.signal(node, SIGSTOP)
+    try:
+        yield
+    finally:
+        for node in nodes:
+            cluster.signal(node, SIGCONT)
+
+
+def break_links(cluster, name, peer):
+    nodes = json.loads((cluster.dir / "machine.json").read_text())["topology"]["nodes"]
+    host, port = next(node["address"] for node in nodes if node["name"] == peer).rsplit(":", 1)
+    pid = cluster.node(name)["pid"]
+    process = os.pidfd_open(pid)
+    for file in Path(f"/proc/{pid}/fd").iterdir():
+        with suppress(OSError, ValueError):
+            if os.readlink(file).startswith("socket:"):
+                copy = ctypes.CDLL(None).syscall(PIDFD_GETFD, process, int(file.name), 0)
+                with socket.socket(fileno=copy) as link:
+                    if link.getpeername() == (host, int(port)):
+                        link.shutdown(socket.SHUT_RDWR)
+    os.close(process)
+
+
+def deploy_held_in_init(cluster, hold, **settings):
+    tenant, environment = cluster.new_tenant(), {"Variables": {"HOLD": hold.event["hold"]}}
+    tenant.deploy_without_templates(
+        code=zip_of({"index.py": HELD_IN_INIT}), Environment=environment, Timeout=60, **settings
+    )
+    return tenant
+
+
+def runs_once_all_have_ended(cluster, hold):
+    cluster.until_serving()
+    eventually(lambda: hold.release() or not any(host["running"] for host in cluster.status()["hosts"]))
+    return cluster.metric("worker", "lanternfish_worker_runs_total")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="taking a node's sockets takes root")
+def test_a_run_that_waits_for_its_sandbox_never_begins_once_its_link_has_broken(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1, "--frontends", 1)
+    with ThreadPoolExecutor() as pool, Hold() as hold:
+        answer = pool.submit(deploy_held_in_init(cluster, hold).invoke)
+        eventually(lambda: hold.runs)
+
+        break_links(cluster, "frontend-0", "worker-0")
+
+        assert answer.result().error["errorType"] == UNKNOWN
+        assert runs_once_all_have_ended(cluster, hold) == 0
+
+
+def test_a_first_run_never_begins_once_the_second_has_answered(own_cluster):
+    cluster = own_cluster("--workers", 3, "--partitions", 1)
+    with ThreadPoolExecutor() as pool, Hold() as hold:
+        tenant = deploy_held_in_init(cluster, hold, Tags={"lanternfish:retry-on-host-loss": "true"})
+        answer = pool.submit(tenant.invoke)
+        eventually(lambda: hold.runs)
+        host = eventually(lambda: [host for host in cluster.status()["hosts"] if host["running"]])[0]
+
+        with paused(cluster, [cluster.node(host["worker"])]):
+            eventually(lambda: hold.release() or answer.done())
+
+        assert answer.result().result == "done"
+        assert runs_once_all_have_ended(cluster, hold) == 1
+
+
+def test_a_handler_that_waited_for_its_owner_is_not_said_to_have_timed_out(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    tenant = cluster.new_tenant()
+    tenant.deploy(Timeout=10)
+    tenant.invoke()
+    with ThreadPoolExecutor() as pool, Hold() as hold:
+        with paused(cluster, cluster.nodes("placement")):
+            answer = pool.submit(tenant.invoke, event=hold.event)
+            time.sleep(3)
+
+        assert answer.result().error["errorType"] == UNKNOWN

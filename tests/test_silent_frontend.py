@@ -1,0 +1,49 @@
+"""A function's connections to a front-end end when that falls silent, and only then."""
+
+from signal import SIGCONT, SIGSTOP
+
+from harness import eventually, zip_of
+
+CALLER = """
+import http.client, os, select
+import boto3, botocore.auth, botocore.awsrequest
+
+signer = botocore.auth.SigV4Auth(boto3.Session().get_credentials(), "lambda", os.environ["AWS_REGION"])
+connections = []
+
+def call(connection, seconds):
+    path = "/2015-03-31/functions/sleeps/invocations"
+    request = botocore.awsrequest.AWSRequest("POST", os.environ["AWS_ENDPOINT_URL_LAMBDA"] + path, data=str(seconds))
+    signer.add_auth(request)
+    connection.request("POST", path, str(seconds), dict(request.headers))
+    return connection.getresponse().read().decode()
+
+def connect():
+    connections.append(http.client.HTTPConnection(os.environ["AWS_ENDPOINT_URL_LAMBDA"].split("/")[2]))
+    return connections[-1]
+
+def still_open():
+    return [it for it in connections if not select.select([it.sock], [], [], 0)[0]]
+
+def handler(event, context):
+    return eval(event)
+"""
+SLEEPS = "import time\ndef handler(seconds, context): return time.sleep(seconds) or 1"
+
+
+def test_only_the_connections_to_a_paused_frontend_are_reset(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1, "--frontends", 2)
+    tenant = cluster.new_tenant()
+    tenant.deploy("sleeps", code=zip_of({"index.py": SLEEPS}))
+    tenant.deploy(code=zip_of({"index.py": CALLER}), MemorySize=256)
+    tenant.client.put_function_concurrency(FunctionName="sample", ReservedConcurrentExecutions=1)
+    assert (
+        tenant.invoke(event="[call(connect(), seconds) for seconds in [0] * 23 + [3]]").result == ["1"] * 24
+    )
+
+    cluster.signal(cluster.node("frontend-1"), SIGSTOP)
+    try:
+        eventually(lambda: tenant.invoke(event="len(still_open())").result < 24, within=20)
+        assert set(tenant.invoke(event="[call(it, 0) for it in still_open()]").result) == {"1"}
+    finally:
+        cluster.signal(cluster.node("frontend-1"), SIGCONT)
