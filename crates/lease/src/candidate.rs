@@ -19,6 +19,8 @@ const TURN: Duration = Duration::from_millis(60);
 const TURN_AT_START: Duration = Duration::from_millis(400);
 /// A node that was starved waits this much longer. It owns nothing, so it would otherwise be the first to bid.
 const WAIT_IF_STARVED: Duration = Duration::from_millis(200);
+/// A live owner takes retired hosts off its roster well within this. No host is left to complain of one that does not.
+const WAIT_IF_ALL_RETIRED: Duration = Duration::from_secs(5);
 const BID_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 /// All times are on the node's awake clock.
@@ -88,11 +90,11 @@ impl Candidate {
     }
 
     fn is_wanted(&self, catalog: &Catalog) -> bool {
-        if self.complaints.is_empty() {
-            return false;
-        }
         let roster = &catalog.cell(self.partition).cell.roster;
         let is_retired = |host| catalog.host_orders.get(host) == Some(&HostOrder::Retire);
+        if self.complaints.is_empty() {
+            return !roster.is_empty() && roster.iter().all(is_retired);
+        }
         let against = roster.iter().filter(|host| self.complaints.contains_key(host) || is_retired(*host));
         2 * against.count() >= roster.len()
     }
@@ -102,7 +104,13 @@ impl Candidate {
     fn doubt(&self, catalog: &Catalog) -> Duration {
         let cell = &catalog.cell(self.partition).cell;
         let only_strangers = !self.complaints.keys().any(|host| cell.roster.contains(host));
-        if only_strangers && cell.epoch > Epoch(0) { 3 * COMPLAINT_LIFE } else { Duration::ZERO }
+        if self.complaints.is_empty() {
+            WAIT_IF_ALL_RETIRED
+        } else if only_strangers && cell.epoch > Epoch(0) {
+            3 * COMPLAINT_LIFE
+        } else {
+            Duration::ZERO
+        }
     }
 
     /// How many nodes should try first. Every node works out the same order, which spreads the partitions over nodes and

@@ -78,6 +78,15 @@ pub fn rings(cell: &PartitionRecord) -> (Vec<HostId>, Vec<Vec<HostId>>) {
     }
 }
 
+/// Whether some pool might not reach its limit without the marked positions of a ring. A stretch is the whole ring or is made up
+/// of fours and sixes, and has twice its pool's limit. So all is well if under half of any six neighbours are marked.
+pub fn may_cap_a_pool(is_unusable: &[bool]) -> bool {
+    let width = is_unusable.len().min(6);
+    let unusable_from =
+        |first| (first..first + width).filter(|at| is_unusable[at % is_unusable.len()]).count();
+    (0..is_unusable.len()).any(|first| is_unusable[first] && unusable_from(first) >= width.div_ceil(2).max(2))
+}
+
 /// The stretch of a ring where a pool may run: all of it for a large pool, a few hosts for a small one.
 ///
 /// Allowances are dealt one at a time round the stretch, so they add up exactly and differ by at most one.
@@ -162,6 +171,18 @@ mod tests {
     fn allowances(function: u64, limit: u32, hosts: usize) -> Vec<u32> {
         let spread = Spread::new(LimitScope::Reserved(FunctionId(function)), limit, hosts);
         (0..hosts).map(|position| spread.allowance_at(position)).collect()
+    }
+
+    #[test]
+    fn every_pool_reaches_its_limit_unless_the_ring_is_said_to_cap_one() {
+        for (hosts, marks) in (1..=9).flat_map(|hosts| (0..(1 << hosts) - 1).map(move |marks| (hosts, marks)))
+        {
+            let is_unusable: Vec<_> = (0..hosts).map(|at| marks >> at & 1 == 1).collect();
+            for limit in (1..40).filter(|_| !may_cap_a_pool(&is_unusable)) {
+                let usable = allowances(1, limit, hosts).into_iter().zip(&is_unusable).filter(|it| !it.1);
+                assert!(usable.map(|it| it.0).sum::<u32>() >= limit, "{limit} on {is_unusable:?}");
+            }
+        }
     }
 
     #[test]

@@ -22,7 +22,7 @@ pub struct PartitionRecord {
     /// Hosts on the roster that stopped in the ordinary way, or vanished. They have no runs, and get none until they are taken out of this.
     #[serde(default)]
     pub stopped: BTreeSet<HostId>,
-    /// The roster in the order that allowances refer to. It is `None` if an older release wrote the cell, and the past
+    /// The hosts that have allowances, in the order that those refer to. It is `None` if an older release wrote the cell, and the past
     /// rosters are then not in that order either.
     #[serde(default)]
     pub ring: Option<Vec<HostId>>,

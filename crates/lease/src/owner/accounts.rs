@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use imbl::ordmap::DiffItem;
 use model::*;
@@ -14,6 +15,7 @@ use super::standby::{self, Standby};
 use super::surplus::{self, Bound};
 use crate::Time;
 use crate::table::Table;
+use crate::time::{LEASE_SLACK, surely_over};
 
 #[derive(Clone, Debug, Hash)]
 pub struct Accounts {
@@ -38,12 +40,16 @@ pub struct Accounts {
     pub leaving: BTreeSet<TenantId>,
     /// Tenants that have moved, with what etcd says they still have here.
     pub departed: BTreeMap<TenantId, LeftBehind>,
+    /// Tenants that have come here and left runs behind, with the time by which those have surely ended. `None` once it has passed.
+    arrived: BTreeMap<TenantId, Option<Time>>,
 }
 
 #[derive(Clone, Debug, Hash)]
 pub struct Terms {
     pub account: Arc<Account>,
     shared_limit: u32,
+    /// The highest that any live run may have been granted under.
+    pub recorded_shared_limit: u32,
     /// The sum of its pools' limits.
     pub account_limit: u32,
     /// The pools that may have runs from under a higher limit, each with the limit that it has now.
@@ -52,6 +58,9 @@ pub struct Terms {
     pub deleted_limit: u32,
     /// Functions that have given up their reserved concurrency, and may still have runs from before. It is sorted.
     pub lapsed: Vec<FunctionId>,
+    /// Functions that have gained reserved concurrency, and may still have runs from before. Each is listed with the room that
+    /// its reservation has for runs in this partition.
+    pub newly_reserved: Vec<(FunctionId, u32)>,
     /// The runs of the shared pool that may be left in the partition that the tenant came from.
     shared_left_behind: u32,
     /// The same for all of its pools.
@@ -79,7 +88,11 @@ impl Terms {
 
     /// The most runs that a function's pool may have in the partition that the tenant came from (rule 11).
     pub fn left_behind(&self, function: &Function) -> u32 {
-        let own = self.account.left_behind().and_then(|left| left.runs.get(&function.id));
+        let own = self
+            .account
+            .left_behind()
+            .filter(|_| self.all_left_behind > 0)
+            .and_then(|left| left.runs.get(&function.id));
         match function.reserved_concurrency {
             Some(_) => own.map_or(0, |runs| runs.all),
             None => self.shared_left_behind,
@@ -118,6 +131,7 @@ impl Accounts {
             unsettled: BTreeMap::new(),
             leaving: BTreeSet::new(),
             departed: BTreeMap::new(),
+            arrived: BTreeMap::new(),
         };
         let is_of_concern = |account: &&Arc<Account>| account.home() == partition || account.moved.is_some();
         for account in catalog.accounts.values().filter(is_of_concern) {
@@ -138,6 +152,17 @@ impl Accounts {
         let recorded = previous.allowances.diff(&catalog.allowances).map(tenant_of);
         for tenant in changed.chain(recorded).collect::<BTreeSet<_>>() {
             self.review(tenant, catalog, in_flight, previous.revision, now);
+        }
+    }
+
+    /// Stops counting the runs left behind that must have timed out. Their partition may have no owner to say so.
+    pub fn expire_left_behind(&mut self, catalog: &Catalog, in_flight: Option<&PartitionWrite>, now: Time) {
+        let expired = self
+            .arrived
+            .iter_mut()
+            .filter_map(|(&tenant, over_by)| over_by.take_if(|it| now >= *it).map(|_| tenant));
+        for tenant in expired.collect::<Vec<_>>() {
+            self.review(tenant, catalog, in_flight, catalog.revision, now);
         }
     }
 
@@ -173,6 +198,7 @@ impl Accounts {
         self.unrecorded.remove(&tenant);
         self.unsettled.remove(&tenant);
         self.leaving.remove(&tenant);
+        self.arrived.remove(&tenant);
         self.put_in_force(tenant, None);
     }
 
@@ -199,6 +225,7 @@ impl Accounts {
         } else {
             self.leaving.remove(&tenant);
         }
+        let left = self.live_left_behind(account, now);
         // A write that shrinks the record may be about to commit, so it must cover the change as well.
         let recorded = catalog.allowances.get(&tenant).cloned().unwrap_or_default();
         let proposed = in_flight.and_then(|write| write.allowances.iter().find(|(id, _)| *id == tenant));
@@ -224,18 +251,35 @@ impl Accounts {
         lapsed.sort_unstable();
         let shared_limit = account.unreserved_concurrency();
         let reservations = account.functions.values().filter_map(|function| function.reserved_concurrency);
-        let left_behind = account.left_behind().into_iter().flat_map(|left| left.runs.values());
+        let left_behind = left.into_iter().flat_map(|left| left.runs.values());
+        let moving = account.functions.values().filter(|function| recorded.moving.contains(&function.id));
+        let newly_reserved = moving.filter_map(|function| {
+            let elsewhere = left.and_then(|left| left.runs.get(&function.id)).map_or(0, |runs| runs.all);
+            Some((function.id, function.reserved_concurrency?.saturating_sub(elsewhere)))
+        });
         let terms = Terms {
             account: account.clone(),
             shared_limit,
+            recorded_shared_limit: recorded.shared.limit,
+            newly_reserved: newly_reserved.collect(),
             account_limit: reservations.fold(shared_limit, u32::saturating_add),
             lowered: lowered(&recorded, account),
             deleted_limit: recorded.deleted_limit,
             lapsed,
-            shared_left_behind: shared_left_behind(account),
+            shared_left_behind: left.map_or(0, |left| shared_left_behind(account, left)),
             all_left_behind: left_behind.map(|runs| runs.all).sum(),
         };
         self.put_in_force(tenant, Some(terms));
+    }
+
+    /// Every run that a tenant has left behind was granted before we saw it arrive.
+    fn live_left_behind<'a>(&mut self, account: &'a Account, now: Time) -> Option<&'a LeftBehind> {
+        let Some(left) = account.left_behind() else {
+            self.arrived.remove(&account.tenant.id);
+            return None;
+        };
+        let life = Duration::from_secs(left.timeout_s.into()) + LEASE_SLACK;
+        self.arrived.entry(account.tenant.id).or_insert(Some(now + surely_over(life))).map(|_| left)
     }
 
     fn put_in_force(&mut self, tenant: TenantId, terms: Option<Terms>) {
@@ -325,12 +369,18 @@ fn lowered(record: &Allowances, account: &Account) -> Vec<(LimitScope, u32)> {
     reserved.chain([shared]).filter(|(_, was, is)| was > is).map(|(pool, _, is)| (pool, is)).collect()
 }
 
-/// A run counts in the pool that it was granted in, and in the one that its function is in now.
-fn shared_left_behind(account: &Account) -> u32 {
-    let Some(LeftBehind { runs, .. }) = account.left_behind() else { return 0 };
-    let unreserved = account.functions.values().filter(|function| function.reserved_concurrency.is_none());
-    let lapsed = unreserved.filter_map(|function| runs.get(&function.id)).map(|runs| runs.all - runs.shared);
-    runs.values().map(|runs| runs.shared).chain(lapsed).sum()
+/// A run counts in the pool that its function is in now. One that a reservation has no room for also counts where it was granted.
+fn shared_left_behind(account: &Account, LeftBehind { runs, .. }: &LeftBehind) -> u32 {
+    let mut count = runs.values().map(|runs| runs.shared).sum();
+    for function in account.functions.values() {
+        let Some(runs) = runs.get(&function.id) else { continue };
+        let reserved = runs.all - runs.shared;
+        match function.reserved_concurrency {
+            Some(limit) => count -= runs.all.min(limit).saturating_sub(reserved),
+            None => count += reserved,
+        }
+    }
+    count
 }
 
 fn tenant_of<V>(item: DiffItem<TenantId, V>) -> TenantId {

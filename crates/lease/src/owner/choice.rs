@@ -25,15 +25,12 @@ impl Owner {
         resolved: &ResolvedRequest,
         spread: Spread,
         caller: CallerId,
-        Acquire { seed, refused_by, .. }: &Acquire,
+        acquire: &Acquire,
         context: &Context,
     ) -> Result<SeatId, Denial> {
         let is_allowed = self.allowed_hosts(resolved.claim.pool(), spread, context);
-        let is_reachable = self.trusted_hosts(caller, context);
-        let has_refused =
-            |index: MemberIndex| self.members[index].worker.is_some_and(|it| refused_by.contains(&it));
-        let is_trusted = |index| is_reachable(index) && !has_refused(index);
-        let hosts = self.hosts_in(spread, *seed);
+        let is_trusted = self.preferred_hosts(caller, acquire, context);
+        let hosts = self.hosts_in(spread, acquire.seed);
         let among = |fit: &dyn Fn(MemberIndex) -> bool| {
             let has_headroom = |index| self.has_headroom(index, resolved.claim.tenant);
             // Others could not count on such a seat anyway, so leasing it takes nothing from them.
@@ -60,6 +57,20 @@ impl Owner {
             None if !hosts.clone().any(is_allowed) => Err(Denial::NotNow),
             None if self.is_below_its_share(resolved.claim.tenant) => Err(Denial::Crowded),
             None => Err(Denial::Because(InvokeError::OutOfCapacity)),
+        }
+    }
+
+    /// Whether a host is [trusted](Self::trusted_hosts), and has not refused this invoke.
+    pub(super) fn preferred_hosts(
+        &self,
+        caller: CallerId,
+        acquire: &Acquire,
+        context: &Context,
+    ) -> impl Fn(MemberIndex) -> bool {
+        let is_trusted = self.trusted_hosts(caller, context);
+        move |index| {
+            is_trusted(index)
+                && !self.members[index].worker.is_some_and(|it| acquire.refused_by.contains(&it))
         }
     }
 

@@ -94,7 +94,7 @@ impl Owner {
     }
 
     pub(super) fn tend_levels(&mut self, context: &mut Context) {
-        let serving = self.ring.iter().filter(|&&index| self.members[index].takes_leases());
+        let serving = self.ring.iter().filter(|&&index| self.members[index].takes_new_work());
         self.demand.serving_hosts = serving.count() as u64;
         self.adopt_proposal();
         self.propose_levels(context);
@@ -163,8 +163,8 @@ impl Owner {
 
     fn most_hosts_have_the_proposal(&self) -> bool {
         let serial = self.demand.proposal.serial;
-        let have_it = self.ring.iter().filter(|&&index| self.members[index].stored_levels == serial);
-        serial > 0 && 2 * have_it.count() > self.ring.len()
+        let have_it = self.roster.iter().filter(|&&index| self.members[index].stored_levels == serial);
+        serial > 0 && 2 * have_it.count() > self.roster.len()
     }
 
     /// What `follows_demand` is to be in a write that replaces `stored`. A majority of one roster need be none of the next.
@@ -178,6 +178,6 @@ impl Owner {
         let is_stuck =
             proposal.is_pending && !denied.is_empty() && now - proposal.made_at >= PROPOSAL_TIMEOUT;
         let covers_every_run = || !has_risen && self.most_hosts_have_the_proposal();
-        next.ring == stored.ring && !is_stuck && (stored.follows_demand || covers_every_run())
+        super::roster::is_same(next, stored) && !is_stuck && (stored.follows_demand || covers_every_run())
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use model::{Function, InvokeError, Qualifier, Version};
+use model::{Function, FunctionId, InvokeError, Qualifier, Version};
 use protocol::*;
 
 use super::Owner;
@@ -95,7 +95,11 @@ impl Owner {
         resolved.version = self.shifts.divert(&resolved, acquire, context.now);
         self.admit(&resolved, place, context)?;
         let pool = resolved.claim.pool();
-        let spread = Spread::new(pool, resolved.limit, self.ring.len());
+        // Runs that count in a reservation still use up the allowances that they were granted under. The record has those.
+        let lent = self
+            .runs_moved_out(&resolved, pool)
+            .min(resolved.terms.recorded_shared_limit.saturating_sub(resolved.limit));
+        let spread = Spread::new(pool, resolved.limit + lent, self.ring.len());
         let mut id = match self.choose_seat(&resolved, spread, caller, acquire, context) {
             Ok(id) => id,
             Err(denial) => {
@@ -116,8 +120,12 @@ impl Owner {
                 self.has_all_it_can_use(&resolved)
                     && self.seats[id].state.version() != Some(resolved.version.id)
             };
-            let is_as_good =
-                |&other: &SeatId| (is_cold(id), is_extra(id)) >= (is_cold(other), is_extra(other));
+            let drawbacks = |id: SeatId| {
+                let is_last_resort = !self.preferred_hosts(caller, acquire, context)(id.member());
+                let may_fail = is_cold(id) && self.members[id.member()].capacity.is_failing;
+                (is_last_resort, is_cold(id), is_extra(id), may_fail)
+            };
+            let is_as_good = |&other: &SeatId| drawbacks(other) <= drawbacks(id);
             let Some(other) = other.filter(is_as_good) else {
                 self.note_denial(pool, spread, level);
                 return Err(Setback::Denied(Denial::NotNow));
@@ -178,6 +186,9 @@ impl Owner {
             level: Some(level),
         };
         self.want_level(pool, wanted.max(level));
+        if lent > 0 {
+            self.accounts.unsettled.entry(claim.tenant).and_modify(|since| *since = context.now);
+        }
         // Seats that were passed over for their zone stay first, for callers there.
         if !cold && !is_near {
             self.seats.skip_to(id);
@@ -288,12 +299,30 @@ impl Owner {
         }
     }
 
-    /// A function that has changed pool brings along the runs that it had, and they count in both.
+    /// A function that has changed pool brings along the runs that it had.
     fn known_runs(&self, resolved: &ResolvedRequest, pool: LimitScope) -> u32 {
         if let LimitScope::Reserved(_) = pool {
             return self.seats.runs_of(resolved.claim);
         }
-        self.pools_of(resolved, pool).map(|pool| self.seats.runs_in(pool)).sum()
+        self.pools_of(resolved, pool).map(|pool| self.seats.runs_in(pool)).sum::<u32>()
+            - self.runs_moved_out(resolved, pool)
+    }
+
+    /// The runs that were granted in a shared pool, and that their functions' reservations have room for. They count in both pools
+    /// while any host is charged, since that host may have filled those reservations.
+    fn runs_moved_out(
+        &self,
+        ResolvedRequest { terms, claim, .. }: &ResolvedRequest,
+        pool: LimitScope,
+    ) -> u32 {
+        if !matches!(pool, LimitScope::Shared(_)) || !self.unreported.is_settled() {
+            return 0;
+        }
+        let moved = |&(function, limit): &(FunctionId, u32)| {
+            let within = self.seats.runs_of(Claim { function, ..*claim }).min(limit);
+            within.saturating_sub(self.seats.runs_in(LimitScope::Reserved(function)))
+        };
+        terms.newly_reserved.iter().map(moved).sum()
     }
 
     /// The hosts that hold those runs, and how many each has at most.

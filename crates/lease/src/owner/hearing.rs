@@ -73,7 +73,7 @@ impl Owner {
         let member = &self.members[index];
         let may_name_it = member.incarnation.is_none() || self.may_admit(index);
         if member.reported.is_none()
-            && member.position.is_some()
+            && member.is_on_roster
             && member.order != Some(HostOrder::Retire)
             && member.called_at.is_none_or(|at| context.now - at >= CALL_AGAIN_AFTER)
             && may_name_it
@@ -138,8 +138,7 @@ impl Owner {
         if follows_us {
             let member = &self.members[index];
             let is_recorded = || self.catalog.cell(self.partition).cell.stopped.contains(&member.host);
-            let would_be_charged =
-                member.position.is_some() && !(member.is_recorded_as_stopped && is_recorded());
+            let would_be_charged = member.is_on_roster && !(member.is_recorded_as_stopped && is_recorded());
             // Any other owner that can grant counts on this host's leases lapsing, and so do we until it has reported.
             let is_only_owner = self.leader_lease.has_proof(context.now)
                 && self.leader_lease.alone_for(context.now).is_some();
@@ -187,7 +186,7 @@ impl Owner {
                 let mut state =
                     translate(reported.state, &self.accounts, report.heartbeat.stamp, context.now);
                 if let (State::Leased(known), State::Leased(run)) = (seat.state, &mut state) {
-                    run.level = known.level;
+                    (run.level, run.cold) = (known.level, known.cold);
                 }
                 self.seats.set(id, reported.serial, state);
             }

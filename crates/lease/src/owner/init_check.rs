@@ -31,7 +31,8 @@ impl Owner {
             // A ramp's spare would be dropped by a worker that is busy with other starts.
             self.prewarm(&startable, 1, Purpose::Provisioning, context);
         }
-        if self.is_starting(version) {
+        // An invoke may be waiting for an init, in the only seat that there is room for.
+        if self.is_starting(version) || self.seats.stock(version).running > 0 {
             InitCheck::Starting
         } else if self.members.iter().any(|member| member.takes_new_work()) {
             InitCheck::NoRoom

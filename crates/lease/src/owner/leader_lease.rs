@@ -81,11 +81,11 @@ impl Owner {
             by_roster = by_roster.min(self.majority_echo(&write.cell.roster));
         }
         // The host of a retired member is dead, so it supports no predecessor either.
-        let fenced = self.ring.iter().map(|&index| &self.members[index]);
+        let fenced = self.roster.iter().map(|&index| &self.members[index]);
         let recently = Some(context.now.earlier_by(PROOF));
         let fenced =
             fenced.filter(|member| member.echo >= recently || member.order == Some(HostOrder::Retire));
-        if !self.leader_lease.is_established() && 2 * fenced.count() >= self.ring.len() {
+        if !self.leader_lease.is_established() && 2 * fenced.count() >= self.roster.len() {
             self.leader_lease.alone_from = Some(context.now + at_most(PROOF));
             self.leader_lease.reports_count_from = recently;
             (0..self.members.len()).for_each(|index| self.count_report(index));

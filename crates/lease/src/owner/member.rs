@@ -18,7 +18,8 @@ const STRANDED_AFTER: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug, Hash)]
 pub struct Member {
     pub host: HostId,
-    /// Its place on the ring, if it is on the roster.
+    pub is_on_roster: bool,
+    /// Its place on the ring, if it has allowances.
     pub position: Option<usize>,
     /// A write that takes it off the roster may have committed.
     pub leaving: bool,
@@ -53,6 +54,8 @@ pub struct Member {
     pub stored_levels: u64,
     pub silent: bool,
     pub shunned: bool,
+    /// On the awake clock.
+    pub shunned_since: Time,
     pub capacity: Capacity,
     /// Its worker's delay is far above the others'.
     pub is_slow: bool,
@@ -73,6 +76,7 @@ impl Member {
     pub fn new(host: HostId, awake: Time) -> Self {
         Self {
             host,
+            is_on_roster: false,
             position: None,
             leaving: false,
             is_recorded_as_stopped: false,
@@ -93,6 +97,7 @@ impl Member {
             stored_levels: 0,
             silent: false,
             shunned: false,
+            shunned_since: Time(0),
             capacity: Capacity::default(),
             is_slow: false,
             has_pins: true,
@@ -124,7 +129,11 @@ impl Member {
 
     /// Whether its seats will be of no use for a while. Its provisioned sandboxes are then replaced elsewhere.
     pub fn is_stranded(&self, context: &Context) -> bool {
-        self.order.is_some() || context.awake - self.heard_at >= STRANDED_AFTER
+        self.order.is_some()
+            || self.stopping_since.is_some()
+            || self.is_recorded_as_stopped
+            || context.awake - self.heard_at >= STRANDED_AFTER
+            || self.shunned && context.awake - self.shunned_since >= STRANDED_AFTER
     }
 
     /// Whether it is a good place for work that no invoke is waiting for.

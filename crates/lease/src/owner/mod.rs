@@ -4,7 +4,7 @@
 //!
 //! - an invoke: `grant`, by the limits in `accounts`, with a `choice` from `seats`, counted in `work`, and perhaps an `eviction`; `recount` before a 429; `sweep` afterwards;
 //! - hosts: `member`, `hearing`, `host_clock`, `suspicion`;
-//! - a takeover: `leader_lease`, `unreported`, `recording`, `demand`, `backlog`;
+//! - a takeover: `leader_lease`, `unreported`, `recording`, `roster`, `demand`, `backlog`;
 //! - starts ahead of demand: `prewarm`, `alias_move`, `provisioning`, `templates`;
 //! - the rest: `moving`, `status`.
 
@@ -25,6 +25,7 @@ mod prewarm;
 mod provisioning;
 mod recording;
 mod recount;
+mod roster;
 mod seats;
 mod standby;
 mod status;
@@ -57,7 +58,7 @@ use unreported::UnreportedUsage;
 use crate::budget::Rank;
 use crate::placement::Context;
 use crate::table::Table;
-use crate::{Effect, PlacementConfig, Time, spread};
+use crate::{Effect, PlacementConfig, Time};
 
 /// Granting before the reports are in would start sandboxes where warm ones exist, so a new owner waits
 /// until they are, or until they have stopped coming for this long.
@@ -77,7 +78,9 @@ pub struct Owner {
     /// Every host that this owner has had dealings with.
     members: Vec<Member>,
     member_index: Table<HostId, MemberIndex>,
-    /// The committed roster, in the order that allowances refer to.
+    /// The committed roster, of which majorities are counted.
+    roster: Vec<MemberIndex>,
+    /// Those of its hosts that have allowances, in the order that allowances refer to.
     ring: Vec<MemberIndex>,
     seats: Seats,
     /// Since the last tick.
@@ -138,6 +141,7 @@ impl Owner {
             demand: Demand::default(),
             members: Vec::new(),
             member_index: Table::default(),
+            roster: Vec::new(),
             ring: Vec::new(),
             seats: Seats::default(),
             failed_searches: Table::default(),
@@ -161,7 +165,7 @@ impl Owner {
         };
         owner.adopt_roster(context);
         owner.adopt_stopped();
-        for index in owner.ring.clone() {
+        for index in owner.roster.clone() {
             owner.fence(index, context);
         }
         while owner.tick(context) {}
@@ -172,7 +176,7 @@ impl Owner {
         let previous = std::mem::replace(&mut self.catalog, catalog.clone());
         let (before, after) = (previous.cell(self.partition), catalog.cell(self.partition));
         self.recorder.observe(&before, &after, context.now);
-        if before.cell.ring != after.cell.ring {
+        if !roster::is_same(&before.cell, &after.cell) {
             self.adopt_roster(context);
         }
         if before.revision != after.revision {
@@ -232,6 +236,7 @@ impl Owner {
     }
 
     fn plan(&mut self, context: &mut Context) {
+        self.accounts.expire_left_behind(&self.catalog, self.recorder.in_flight(), context.now);
         self.tend_levels(context);
         self.failed_searches.clear();
         self.prewarmer.expire(context.now);
@@ -279,7 +284,7 @@ impl Owner {
     /// operator's key waits for every owner that has hosts.
     pub fn is_revoked(&self, tenant: model::TenantId, key: &model::Seen) -> Option<bool> {
         let is_ours = match tenant {
-            model::TenantId::OPERATOR => !self.ring.is_empty(),
+            model::TenantId::OPERATOR => !self.roster.is_empty(),
             _ => self.accounts.terms(tenant).is_some(),
         };
         is_ours.then(|| key.is_revoked_key_in(&self.catalog))
@@ -304,17 +309,6 @@ impl Owner {
     pub fn applied(&self, now: Time) -> Option<Revision> {
         self.leader_lease.alone_for(now)?;
         Some(self.accounts.oldest_unapplied().unwrap_or(self.catalog.revision))
-    }
-
-    fn adopt_roster(&mut self, context: &Context) {
-        let (ring, _) = spread::rings(&self.catalog.cell(self.partition).cell);
-        self.ring = ring.into_iter().map(|host| self.enrol(host, context)).collect();
-        for member in &mut self.members {
-            (member.position, member.leaving) = (None, false);
-        }
-        for (position, &index) in self.ring.iter().enumerate() {
-            self.members[index].position = Some(position);
-        }
     }
 
     /// Finds the host among the members, or adds it.

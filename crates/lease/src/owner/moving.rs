@@ -51,7 +51,7 @@ impl Owner {
     /// A write that changes the roster always does this, as a cell without hosts may never have another owner.
     fn count_down(&mut self, write: &mut PartitionWrite, context: &Context) {
         let is_due = context.now - self.recorder.counted_down_at >= COUNT_DOWN_EVERY;
-        if !is_due && write.cell.ring == self.catalog.cell(self.partition).cell.ring {
+        if !is_due && write.cell.roster == self.catalog.cell(self.partition).cell.roster {
             return;
         }
         self.recorder.counted_down_at = context.now;
@@ -73,7 +73,7 @@ impl Owner {
     /// If the order is lost, the host goes on sending heartbeats, reports, and is released again.
     pub(super) fn release_if_drained(&mut self, index: MemberIndex, context: &mut Context) {
         let member = &mut self.members[index];
-        if member.belongs_elsewhere && member.in_step && member.position.is_none() {
+        if member.belongs_elsewhere && member.in_step && !member.is_on_roster {
             member.lose_track();
             self.seats.reset(index, 0);
             self.order(index, HostCommand::Release, context);

@@ -10,6 +10,7 @@ use super::Owner;
 use super::accounts::Provision;
 use super::member::MemberIndex;
 use super::prewarm::Purpose;
+use super::seats::State;
 use crate::Time;
 use crate::placement::Context;
 use crate::table::Table;
@@ -17,8 +18,10 @@ use crate::tuning::{MAX_PROVISIONED_PERCENT, MAX_STARTS_PER_HOST, PROVISION_INTE
 
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Provisioning {
-    /// Each provisioned version's sandboxes on hosts that can't be used.
+    /// Each provisioned version's sandboxes that can't be leased: those on hosts that can't be used, and the misplaced.
     stranded: Table<VersionId, u32>,
+    /// On each host as of its last sweep, those beyond their pool's allowance. A new limit or ring can leave some so.
+    misplaced: Table<MemberIndex, Table<VersionId, u32>>,
     /// What is kept for those provisioned versions that the partition is too small for.
     caps: Table<VersionId, u32>,
     last_round: Time,
@@ -33,11 +36,9 @@ impl Owner {
             return;
         }
         let seats = self.ring.iter().map(|&index| self.seats.of(index).len() as u64).sum();
-        self.provisioning = Provisioning {
-            stranded: self.count_stranded(context),
-            caps: caps(&self.accounts.provisions, seats),
-            last_round: context.now,
-        };
+        self.provisioning.stranded = self.count_stranded(context);
+        self.provisioning.caps = caps(&self.accounts.provisions, seats);
+        self.provisioning.last_round = context.now;
         let at_once = MAX_STARTS_PER_HOST * self.ring.len() as u32;
         let lacking = |(&version, provision): (_, &Provision)| {
             let lacking = self.to_keep(provision).saturating_sub(self.usable(version));
@@ -47,6 +48,31 @@ impl Owner {
         for (startable, count) in self.accounts.provisions.iter().filter_map(lacking).collect::<Vec<_>>() {
             self.prewarm(&startable, count, Purpose::Provisioning, context);
         }
+    }
+
+    pub(super) fn find_misplaced(&mut self, index: MemberIndex) {
+        let mut here = Table::default();
+        if !self.accounts.provisions.is_empty() {
+            self.provisioned_versions_on(index).for_each(|version| here.increment(version));
+        }
+        here.retain(|version, count| {
+            *count = count.saturating_sub(self.allowance_on(index, *version));
+            *count > 0
+        });
+        self.provisioning.misplaced.insert(index, here);
+    }
+
+    /// One of the version's sandboxes on this host has been cleared.
+    pub(super) fn forget_misplaced(&mut self, index: MemberIndex, version: VersionId) {
+        if self.is_misplaced(index, version) {
+            let Provisioning { misplaced, stranded, .. } = &mut self.provisioning;
+            misplaced.entry(index).or_default().decrement(&version);
+            stranded.entry(version).and_modify(|count| *count = count.saturating_sub(1));
+        }
+    }
+
+    pub(super) fn is_misplaced(&self, index: MemberIndex, version: VersionId) -> bool {
+        self.provisioning.misplaced.get(&index).is_some_and(|here| here.contains_key(&version))
     }
 
     /// Tells a host how many of its sandboxes are provisioned, so that its worker protects them when memory is short.
@@ -75,9 +101,28 @@ impl Owner {
         provision.is_some_and(|provision| self.usable(version) <= self.to_keep(provision))
     }
 
-    /// How many of a version's sandboxes are initialized, whether idle or running.
+    /// How many of a version's sandboxes are known to be initialized, whether idle or running, and could be leased at once.
     pub fn initialized(&self, version: VersionId) -> u32 {
-        self.usable(version).saturating_sub(self.seats.stock(version).starting)
+        let (mut by_host, tenant) = (Table::default(), self.accounts.tenant_of(version));
+        self.seats.idle(version).for_each(|seat| by_host.increment(seat.member()));
+        let hosts = if self.seats.stock(version).running > 0 { self.members.len() } else { 0 };
+        for index in (0..hosts).filter(|&index| self.seats.load_of_tenant(index, tenant).leased > 0) {
+            for seat in self.seats.of(index) {
+                if matches!(&seat.state, State::Leased(run) if run.version == version && !run.cold) {
+                    by_host.increment(index);
+                }
+            }
+        }
+        let usable = by_host.iter().filter(|(index, _)| !self.seats.is_stranded(**index));
+        usable.map(|(&index, &count)| count.min(self.allowance_on(index, version))).sum()
+    }
+
+    /// It has no bound unless the version is provisioned.
+    fn allowance_on(&self, index: MemberIndex, version: VersionId) -> u32 {
+        let Some(provision) = self.accounts.provisions.get(&version) else { return u32::MAX };
+        self.members[index]
+            .position
+            .map_or(0, |position| self.spread_of(&provision.of).allowance_at(position))
     }
 
     fn to_keep(&self, Provision { of, sandboxes }: &Provision) -> u32 {
@@ -93,6 +138,8 @@ impl Owner {
         for (index, member) in self.members.iter().enumerate() {
             if member.is_stranded(context) {
                 self.provisioned_versions_on(index).for_each(|version| stranded.increment(version));
+            } else if let Some(misplaced) = self.provisioning.misplaced.get(&index) {
+                misplaced.iter().for_each(|(&version, &count)| stranded.adjust(version, count as i32));
             }
         }
         stranded

@@ -12,14 +12,12 @@ use super::Owner;
 use super::accounts::{needed, widened};
 use super::moving::ETCD_SEEN_WITHIN;
 use crate::placement::Context;
-use crate::{Effect, Time, spread};
+use crate::{Effect, Time};
 
 const WRITE_AGAIN_AFTER: Duration = Duration::from_millis(250);
 /// Finding what can shrink means looking at every run, so it is not done often.
 const SETTLE_EVERY: Duration = Duration::from_millis(500);
-/// A host that is silent this long leaves the roster, so that it stops counting against majorities.
-const ABSENT_AFTER: Duration = Duration::from_secs(30);
-/// One that is silent this long is recorded as stopped once it can have no runs, so that no successor charges it.
+/// A host that is silent this long is recorded as stopped once it can have no runs, so that no successor charges it.
 const VANISHED_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, Hash)]
@@ -27,6 +25,10 @@ pub struct Recorder {
     /// With the time at which it was last sent.
     in_flight: Option<(PartitionWrite, Time)>,
     roster_changed_at: Time,
+    /// Since when a change of the roster or the ring has waited for an answer from etcd.
+    pub roster_due_since: Option<Time>,
+    /// When the catalog last changed, which shows that etcd was up.
+    pub observed_at: Time,
     settled_at: Time,
     pub counted_down_at: Time,
     /// The first tenant that the last write had no room for. The next write starts there, so tenants take turns.
@@ -38,6 +40,8 @@ impl Recorder {
         Self {
             in_flight: None,
             roster_changed_at: now,
+            roster_due_since: None,
+            observed_at: now,
             settled_at: now,
             counted_down_at: now,
             resume_at: TenantId::default(),
@@ -49,6 +53,7 @@ impl Recorder {
     }
 
     pub fn observe(&mut self, before: &StoredPartition, after: &StoredPartition, now: Time) {
+        self.observed_at = now;
         self.in_flight.take_if(|(write, _)| write.replaces != after.revision);
         if before.cell.ring != after.cell.ring {
             self.roster_changed_at = now;
@@ -156,9 +161,9 @@ impl Owner {
     fn revise_stopped(&mut self, cell: &mut PartitionRecord, context: &Context) {
         let is_alone = self.leader_lease.alone_for(context.now).is_some();
         // Only etcd can take that record back. So if most hosts are silent the fault may be ours, and none is given up.
-        let serving = self.ring.iter().filter(|&&index| self.members[index].takes_leases()).count();
-        let can_spare = 2 * serving > self.ring.len();
-        for &index in &self.ring {
+        let serving = self.roster.iter().filter(|&&index| self.members[index].takes_leases()).count();
+        let can_spare = 2 * serving > self.roster.len();
+        for &index in &self.roster {
             let member = &mut self.members[index];
             let has_vanished = can_spare && context.awake - member.heard_at >= VANISHED_AFTER;
             let is_idle = self.seats.load(index).leased == 0 && !self.unreported.is_charged(member.host);
@@ -185,33 +190,6 @@ impl Owner {
         let cell = &self.catalog.cell(self.partition).cell;
         for member in &mut self.members {
             member.is_recorded_as_stopped = cell.stopped.contains(&member.host);
-        }
-    }
-
-    fn revise_roster(&mut self, cell: &mut PartitionRecord, context: &Context) {
-        let before = &self.catalog.cell(self.partition).cell;
-        let mut has_changed = false;
-        for (index, member) in self.members.iter_mut().enumerate() {
-            let unwanted = member.order.is_some() || context.awake - member.heard_at > ABSENT_AFTER;
-            let may_be_running = self.seats.load(index).leased > 0 || self.unreported.is_charged(member.host);
-            if member.takes_leases() {
-                has_changed |= member.position.is_none() && cell.roster.insert(member.host);
-            } else if unwanted && !may_be_running {
-                member.leaving = cell.roster.remove(&member.host);
-                has_changed |= member.leaving;
-            }
-        }
-        if !has_changed && (cell.ring.is_some() || cell.roster.is_empty()) {
-            return;
-        }
-        let (ring, past) = spread::rings(before);
-        let placed = |&host| {
-            let member = &self.members[self.member_index[&host]];
-            (host, member.zone, member.worker)
-        };
-        (cell.ring, cell.past_rosters) = (Some(spread::arrange(cell.roster.iter().map(placed))), past);
-        if !ring.is_empty() && !cell.past_rosters.contains(&ring) {
-            cell.past_rosters.push(ring);
         }
     }
 }

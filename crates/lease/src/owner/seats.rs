@@ -350,6 +350,10 @@ impl Seats {
         self.set_stranded(member, false);
     }
 
+    pub fn is_stranded(&self, member: MemberIndex) -> bool {
+        self.hosts[member].is_stranded
+    }
+
     pub fn set_stranded(&mut self, member: MemberIndex, is_stranded: bool) {
         let host = &mut self.hosts[member];
         if std::mem::replace(&mut host.is_stranded, is_stranded) == is_stranded {

@@ -25,7 +25,7 @@ impl Owner {
             backlogged: !member.capacity.start_wait.is_zero(),
             since_last_lease: member.last_lease.map(|at| now - at),
         };
-        let is_ours = |(_, member): &(usize, &Member)| !member.belongs_elsewhere || member.position.is_some();
+        let is_ours = |(_, member): &(usize, &Member)| !member.belongs_elsewhere || member.is_on_roster;
         let mut hosts: Vec<_> = self.members.iter().enumerate().filter(is_ours).map(host).collect();
         hosts.sort_by_key(|status| status.host);
         let mut busiest: Vec<_> = self.seats.runs_by_tenant().collect();
@@ -53,9 +53,9 @@ impl Owner {
         };
         Owned {
             partition: self.partition,
-            running: self.ring.iter().map(|&index| self.seats.load(index).leased).sum(),
+            running: self.roster.iter().map(|&index| self.seats.load(index).leased).sum(),
             is_settled: self.is_serving(now) && self.leader_lease.alone_for(now).is_some(),
-            has_silent_host: self.ring.iter().any(|&index| is_silent(&self.members[index])),
+            has_silent_host: self.roster.iter().any(|&index| is_silent(&self.members[index])),
         }
     }
 
@@ -70,11 +70,11 @@ impl Owner {
 }
 
 fn condition(member: &Member) -> Condition {
-    if member.position.is_none() {
+    if !member.is_on_roster {
         Condition::Outside
     } else if !member.is_heard() {
         Condition::Silent
-    } else if !member.takes_leases() {
+    } else if !member.takes_leases() || member.position.is_none() {
         Condition::Draining
     } else if member.shunned {
         Condition::Shunned

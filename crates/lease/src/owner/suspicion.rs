@@ -64,7 +64,10 @@ impl Owner {
             shunned.clear();
         }
         for member in &mut self.members {
-            member.shunned = member.worker.is_some_and(|worker| shunned.contains(&worker));
+            let is_shunned = member.worker.is_some_and(|worker| shunned.contains(&worker));
+            if !std::mem::replace(&mut member.shunned, is_shunned) && is_shunned {
+                member.shunned_since = context.awake;
+            }
         }
     }
 

@@ -36,6 +36,9 @@ impl Owner {
     /// Returns the first seat to sweep in this tick.
     pub(super) fn begin_sweep(&mut self, context: &Context) -> Option<SeatId> {
         self.unreported.expire(self.leader_lease.alone_for(context.now));
+        for (index, member) in self.members.iter().enumerate() {
+            self.seats.set_stranded(index, member.is_stranded(context));
+        }
         self.sweep_progress = (self.sweep_progress + 1) % TICKS_PER_ROUND;
         if self.sweep_progress == 0 {
             // One look-up for each version costs far less than one for each of its seats.
@@ -54,7 +57,7 @@ impl Owner {
     pub(super) fn sweep(&mut self, first: SeatId, context: &mut Context) -> Option<SeatId> {
         let index = first.member();
         if first.number == 0 {
-            self.seats.set_stranded(index, self.members[index].is_stranded(context));
+            self.find_misplaced(index);
             self.call_again(index, context);
         }
         let (start, seats) = (usize::from(first.number), self.seats.of(index).len());
@@ -161,7 +164,7 @@ impl Owner {
                         && self.obsolete.contains(&version)
                         && self.accounts.is_obsolete(version);
                     self.seats.set_pinned(id, self.should_pin(version, tenant, context.now - since));
-                    let is_provisioned = self.must_keep(version);
+                    let is_provisioned = self.must_keep(version) && !self.is_misplaced(index, version);
                     let is_unwanted =
                         is_draining || is_obsolete || !is_provisioned && self.is_stalled(id, context.now);
                     let is_surplus = cleared < MAX_CLEARED_A_ROUND
@@ -170,6 +173,7 @@ impl Owner {
                         && self.surplus.take(version, context.now - since);
                     if is_unwanted || is_surplus || !is_provisioned && self.has_expired(id, context.now) {
                         self.cleared_on_host += 1;
+                        self.forget_misplaced(index, version);
                         self.seats.set(id, serial, State::Empty);
                         let keep_alive = if is_surplus { SURPLUS_KEEP_ALIVE } else { self.keep_alive };
                         let if_idle_for = if is_unwanted { Duration::ZERO } else { keep_alive };

@@ -26,9 +26,8 @@ impl Judge {
             !self.history.between(tenant, record.floor, run.ceiling).any(|account| {
                 let Some((pool, limit)) = pool_of(record.name, account) else { return false };
                 let earlier = runs.iter().filter(|(_, _, other)| other.rank <= run.rank);
-                earlier.clone().count() <= account_limit(account)
-                    && earlier.filter(|(_, _, other)| is_in(pool, other.lease.claim, account)).count()
-                        <= limit
+                let claims: Vec<_> = earlier.map(|(_, _, other)| other.lease.claim).collect();
+                claims.len() <= account_limit(account) && count_in(pool, &claims, account) <= limit
             })
         });
         if let Some(&(call, record, _)) = excess {
@@ -146,7 +145,19 @@ fn account_limit(account: &Account) -> usize {
     reserved.max(account.tenant.concurrency) as usize
 }
 
-/// A run counts in the pool that it was granted in, and in the one that its function is in now.
+/// A run that was granted in the shared pool leaves that pool's count if its function has a reservation with room for it.
+fn count_in(pool: LimitScope, claims: &[Claim], account: &Account) -> usize {
+    let moved_out =
+        account.functions.values().filter(|_| matches!(pool, LimitScope::Shared(_))).map(|function| {
+            let runs = |reserved| {
+                claims.iter().filter(|it| (it.function, it.reserved) == (function.id, reserved)).count()
+            };
+            runs(false).min((function.reserved_concurrency.unwrap_or(0) as usize).saturating_sub(runs(true)))
+        });
+    claims.iter().filter(|&&claim| is_in(pool, claim, account)).count() - moved_out.sum::<usize>()
+}
+
+/// Whether the run was granted in that pool, or its function is in it now.
 fn is_in(pool: LimitScope, claim: Claim, account: &Account) -> bool {
     let function = account.functions.values().find(|function| function.id == claim.function);
     let now = function.map(|function| Claim { reserved: function.reserved_concurrency.is_some(), ..claim });

@@ -19,6 +19,8 @@ mod keys;
 #[cfg(test)]
 mod known_issues;
 #[cfg(test)]
+mod late_starts;
+#[cfg(test)]
 mod leasing;
 #[cfg(test)]
 mod moving;
@@ -34,6 +36,8 @@ mod routine;
 mod second_runs;
 #[cfg(test)]
 mod succeeding;
+#[cfg(test)]
+mod usable_hosts;
 #[cfg(test)]
 mod zones;
 

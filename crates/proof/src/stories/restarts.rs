@@ -31,6 +31,20 @@ fn each_worker_that_restarts_while_etcd_is_down_serves_again() {
 }
 
 #[test]
+fn a_long_absence_while_etcd_is_down_does_not_make_the_next_restart_fatal() {
+    let mut world = World::selling(workers(3), 3, 5);
+    world.inflict(Fault::Pause(Node::Etcd, FOR_GOOD));
+
+    for (worker, span) in [(A, secs(35)), (B, secs(3)), (C, secs(35))] {
+        world.inflict(Fault::Kill(worker, span));
+        world.wait(span + secs(3));
+
+        assert_eq!(world.rush(3, secs(3)), 3);
+        world.wait(secs(2));
+    }
+}
+
+#[test]
 fn but_not_while_a_successor_could_be_of_a_release_whose_reports_never_expire() {
     let mut world = World::selling(workers(3), 3, 30);
     world.commit(|catalog| catalog.version = ProtocolVersion::FIRST);
