@@ -355,7 +355,7 @@ async fn a_renewal_that_is_just_too_late_leaves_a_lapsed_run_its_time_to_die() {
 async fn an_init_that_outlasts_its_invoke_serves_the_next() {
     with_admitted_worker(async |rig| {
         let slow_init = rig.worker.backend.init_ends.acquire().await;
-        let reply = rig.begin(rig.lease(0, 1, Duration::ZERO, BRIEF * 5)).await;
+        let reply = rig.begin(rig.lease(0, 1, Duration::ZERO, Duration::from_secs(1))).await;
         assert_eq!((timed_out_after_ms(&reply), rig.holds(0)), (Some(0), Holding::Starting(VersionId(1))));
 
         drop(slow_init);
