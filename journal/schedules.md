@@ -20,7 +20,7 @@ A timer keeps its revision through changes that leave its timing alone. Checkpoi
 revisions begin again after a restore.
 
 **One tenant must not hold the checkpoint back.** Scheduler retries a refused tick 185 times. With a tenant's backlog full, that would keep the
-checkpoint up to an hour behind, and a takeover would repeat an hour of its neighbours' ticks. So there are five retries, a second apart.
+checkpoint up to an hour behind, and a takeover would repeat an hour of its neighbours' ticks. So there were five retries, a second apart, until [a waiting tenant got a checkpoint of its own](bugs/full_backlog_drops_ticks.md).
 
 ## Expressions
 
@@ -35,5 +35,4 @@ retry or dead-letter. So `event_source::Delivery` has what is left: extend, sett
 
 ## Left to do
 
-In `ticks`, schedules are created at 2,700 a second. A schedule's last run is worked out from its timer, so it is forgotten when the
-timing changes, and counts a tick that was dropped. Its last error is kept only in its dispatcher's memory.
+In `ticks`, schedules are created at 2,700 a second.

@@ -3,8 +3,10 @@
 import json
 import re
 import time
+from contextlib import suppress
+from functools import partial
 
-from harness import Tenant, eventually, refused
+from harness import Tenant, at_once, eventually, refused
 from harness.triggers import at, triggers
 
 TARGET = {
@@ -126,3 +128,60 @@ def test_a_booking_in_the_file_ends_with_what_was_provisioned_before(tenant, tmp
     eventually(lambda: ready(tenant) == 3)
     deploy_with("2020-01-01T00:00:00", at(time.time() + 5)[3:-1], 3)
     eventually(lambda: ready(tenant) == 1)
+
+
+def test_booked_seats_go_neither_to_a_booking_that_comes_at_once_nor_to_provisioning(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    tenants = [cluster.new_tenant(10**6) for _ in range(2)]
+    both = [registered(tenant) for tenant in tenants]
+    with refused(400, "ValidationException", "the cluster has room for") as refusal:
+        book(both[0], "open", "at(2097-06-01T09:00:00)", 10**6)
+    most = int(re.search(r"room for (\d+)", str(refusal.value))[1]) * 2 // 3
+
+    def is_booked(index):
+        with suppress(both[index].exceptions.ValidationException):
+            book(both[index], "open", "at(2097-06-01T09:00:00)", most)
+            return True
+
+    for _ in range(10):
+        [winner] = [scaling for scaling, has_won in zip(both, at_once(2, is_booked)) if has_won]
+        winner.delete_scheduled_action(**TARGET, ScheduledActionName="open")
+
+    assert is_booked(0)
+    provision = partial(
+        tenants[1].client.put_provisioned_concurrency_config, FunctionName="sample", Qualifier="live"
+    )
+    with refused(400, "InvalidParameterValueException", "other accounts have booked"):
+        provision(ProvisionedConcurrentExecutions=most)
+    provision(ProvisionedConcurrentExecutions=1)
+
+
+def test_a_booking_that_finds_no_room_at_its_start_gets_its_sandboxes_once_there_is(tenant):
+    scaling = registered(tenant)
+    tenant.client.update_alias(FunctionName="sample", Name="live", FunctionVersion="$LATEST")
+    book(scaling, "open", "rate(1 day)", 2)
+    eventually(lambda: triggers(tenant)["sample:live"]["state"] == "failing")
+    tenant.client.put_function_concurrency(FunctionName="sample", ReservedConcurrentExecutions=1)
+
+    tenant.client.update_alias(FunctionName="sample", Name="live", FunctionVersion="1")
+    eventually(lambda: ready(tenant) == 1)
+    tenant.client.delete_function_concurrency(FunctionName="sample")
+    eventually(lambda: ready(tenant) == 2)
+
+    assert triggers(tenant)["sample:live"]["last_error"] is None
+    scaling.deregister_scalable_target(**TARGET)
+
+
+def test_a_booking_ends_though_its_alias_has_moved_to_latest(tenant):
+    scaling = registered(tenant)
+    scaling.register_scalable_target(**TARGET, MinCapacity=1, MaxCapacity=1)
+    tenant.client.update_alias(FunctionName="sample", Name="live", FunctionVersion="$LATEST")
+
+    book(scaling, "close", "rate(1 day)", 0)
+
+    eventually(lambda: triggers(tenant)["sample:live"]["source"].startswith("0 now"))
+
+
+def test_an_action_that_would_take_a_search_of_centuries_is_refused(tenant):
+    with refused(400, "ValidationException", "2199"):
+        book(registered(tenant), "far", "cron(0 0 29 2 ? 2001-4999/2,2002-4999/4,4996)", 0)

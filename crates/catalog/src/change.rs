@@ -174,6 +174,13 @@ impl Change {
         self.also_if.push(Compare::mod_revision(Key::Restore.to_string(), CompareOp::Less, seen.0 + 1));
     }
 
+    /// Fails to commit if another change that books the partition's seats has come first. No mirror holds the key.
+    pub fn guard_seats(&mut self, partition: PartitionId) {
+        let key = layout::with_checksum(&format!("seats/{partition}"));
+        self.also_if.push(Compare::mod_revision(&*key, CompareOp::Less, self.seen.0 + 1));
+        self.writes.push(Write::Put(key, encode(&())));
+    }
+
     /// Fails to commit if this access key has been revoked.
     pub fn require_key(&mut self, id: &str) {
         self.also_if.push(Compare::version(Key::Access(id).to_string(), CompareOp::Greater, 0));

@@ -12,6 +12,7 @@ mod mirror;
 mod pages;
 mod saved_catalog;
 pub mod seal;
+mod trigger_notes;
 pub mod versions;
 
 pub use change::Change;

@@ -169,7 +169,14 @@ impl Caller {
         }
         let mut account = Account::clone(old);
         let answer = edit(&mut account)?;
-        let metered = self.control.quotas.meter(catalog, (old, &mut account), uploads, self.enforcement)?;
+        let mut metered =
+            self.control.quotas.meter(catalog, (old, &mut account), uploads, self.enforcement)?;
+        // The platform's own changes only carry out what has been booked.
+        if self.enforcement != Enforcement::Exempt
+            && crate::triggers::check_seats(&self.control, catalog, old, &account)?
+        {
+            metered.change.guard_seats(account.home());
+        }
         Ok(Plan { metered, account, answer })
     }
 

@@ -10,7 +10,6 @@ use model::{
     PartitionId, Qualifier, Target,
 };
 use tokio::time::{sleep, timeout};
-use wire::unix_ms;
 
 use crate::Services;
 use crate::bodies::{adopt, load_event};
@@ -36,7 +35,7 @@ pub async fn attempt(processor: &ShardProcessor, slot: Slot) -> End {
     let Some(progress) = processor.ledger.borrow().waiting(slot).map(|event| event.progress.clone()) else {
         return End::Done;
     };
-    if progress.not_before_unix_ms > unix_ms() {
+    if progress.not_before_unix_ms > processor.now_ms() {
         processor.run_at(slot, progress.not_before_unix_ms);
         return End::Done;
     }
@@ -53,7 +52,7 @@ pub async fn attempt(processor: &ShardProcessor, slot: Slot) -> End {
             end
         }
         None => {
-            processor.run_at(slot, unix_ms() + STORE_RETRY.as_millis() as u64);
+            processor.run_at(slot, processor.now_ms() + STORE_RETRY.as_millis() as u64);
             End::Done
         }
     };
@@ -103,7 +102,7 @@ impl Delivery for LoggedEvent<'_> {
 
     async fn extend(&mut self, time: Duration) {
         self.extended = Some(time);
-        self.attempt.note(|progress| progress.not_before_unix_ms = unix_ms() + time.as_millis() as u64);
+        self.attempt.note(|progress| progress.not_before_unix_ms = self.attempt.time_in(time));
     }
 
     async fn settle(self, answer: Answer) -> End {
@@ -213,7 +212,7 @@ impl Attempt<'_> {
         };
         match failed.count(&mut progress, &terms.policy, &self.processor.services.config.settings) {
             Ok(wait) => {
-                let due = unix_ms() + wait.as_millis() as u64;
+                let due = self.time_in(wait);
                 self.save(Progress { not_before_unix_ms: due, ..progress });
                 self.processor.run_at(self.slot, due);
                 count(if failed == Failed::Function { "failed" } else { "interrupted" }, End::Done)
@@ -289,6 +288,11 @@ impl Attempt<'_> {
             BacklogLimits::new(&self.processor.services.config.settings),
             self.processor.ledger.borrow().weight(),
         )
+    }
+
+    /// By the stores' clock, since another dispatcher may be the one to read it.
+    fn time_in(&self, wait: Duration) -> u64 {
+        self.processor.services.queue.clock.now() + wait.as_millis() as u64
     }
 
     fn save(&self, new: Progress) {

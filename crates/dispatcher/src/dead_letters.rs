@@ -71,8 +71,13 @@ async fn answer(processor: &ShardProcessor, Inquiry { tenant, action }: Inquiry)
         }
         Action::Triggers(keys) => {
             let of_timers = processor.ticker.statuses(tenant, &keys).await.into_iter().zip(&keys);
-            let triggers =
-                of_timers.map(|(status, key)| processor.pollers.status(tenant, key).unwrap_or(status));
+            let catalog = processor.services.mirror.catalog();
+            let triggers = of_timers.map(|(status, key)| {
+                let status = status.or_else(|| processor.pollers.status(tenant, key));
+                status
+                    .map(|it| processor.trigger_notes.complete(&catalog, tenant, key, it))
+                    .unwrap_or_default()
+            });
             Ok(Reply { triggers: triggers.collect(), ..Reply::default() })
         }
         Action::TopicEnds(mapping) => {

@@ -20,6 +20,8 @@ mod record_quota;
 mod replica_sync;
 mod schedule;
 mod ticker;
+mod trigger_notes;
+mod tuning;
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -27,7 +29,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Instant;
 
-use catalog::Mirror;
+use catalog::{Etcd, Mirror};
 use claims::{Claims, Stance};
 use event_log::{BacklogLimits, Bus, EventQueue, Heartbeat, Replicas, Shard};
 use futures::StreamExt;
@@ -41,6 +43,7 @@ use tokio::time::MissedTickBehavior;
 struct Services {
     config: NodeConfig,
     mirror: Mirror,
+    etcd: Etcd,
     invoker: Invoker,
     replicas: Replicas,
     bus: Bus,
@@ -49,8 +52,10 @@ struct Services {
 }
 
 pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
+    let mirror = Mirror::start(&config).await?;
     let services = Rc::new(Services {
-        mirror: Mirror::start(&config).await?,
+        etcd: mirror.writer(&config).await?,
+        mirror,
         invoker: Invoker::new(&config, &wire::Identity::load(&config)?),
         replicas: Replicas::connect(&config)?,
         // Connections of its own, so that heartbeats never wait behind a log that is being read.

@@ -11,12 +11,12 @@ use mappings::Pollers;
 use tokio::sync::{Notify, SetOnce};
 use tokio::task::spawn_local;
 use tokio::time::timeout;
-use wire::unix_ms;
 
 use crate::bodies::Bodies;
 use crate::ledger::Ledger;
 use crate::schedule::{LaneId, Schedule, Turn};
 use crate::ticker::Ticker;
+use crate::trigger_notes::TriggerNotes;
 use crate::{Services, attempt, dead_letters, policy, replica_sync};
 
 /// How much one shard does before it lets the others, and the heartbeats, have the thread.
@@ -32,6 +32,7 @@ pub struct ShardProcessor {
     pub ledger: RefCell<Ledger>,
     pub bodies: Bodies,
     pub ticker: Ticker,
+    pub trigger_notes: TriggerNotes,
     pub pollers: Pollers,
     schedule: RefCell<Schedule>,
     /// Events that are not in the schedule yet, by when they are due, in Unix milliseconds.
@@ -55,6 +56,7 @@ impl ShardProcessor {
             ledger: RefCell::new(Ledger::new(servers)),
             bodies: Bodies::default(),
             ticker: Ticker::default(),
+            trigger_notes: TriggerNotes::default(),
             pollers: Pollers::start(services.config.clone(), services.mirror.clone(), runs, is_ours),
             schedule: RefCell::new(schedule),
             later: RefCell::default(),
@@ -116,6 +118,11 @@ impl ShardProcessor {
         self.stirred.notify_one();
     }
 
+    /// By the stores' clock, for judging whether a time has come.
+    pub fn now_ms(&self) -> u64 {
+        self.services.queue.clock.now_at_least()
+    }
+
     pub fn run_at(&self, slot: Slot, unix_ms: u64) {
         self.later.borrow_mut().insert((unix_ms, slot));
     }
@@ -139,6 +146,7 @@ impl ShardProcessor {
             () = self.start_events() => {}
             () = self.report() => {}
             () = self.ticker.run(&self) => {}
+            () = self.trigger_notes.keep(&self) => {}
             () = dead_letters::answer_inquiries(&self) => {}
             _ = join_all((0..servers).map(|server| replica_sync::keep(&self, server))) => {}
         }
@@ -172,7 +180,7 @@ impl ShardProcessor {
     /// Moves the events whose time has come into the schedule, and says how long until the next.
     fn schedule_due(&self) -> Duration {
         let (mut ledger, mut later) = (self.ledger.borrow_mut(), self.later.borrow_mut());
-        let (now, now_ms) = (Instant::now(), unix_ms());
+        let (now, now_ms) = (Instant::now(), self.now_ms());
         let mut due = ledger.take_to_schedule();
         let has_more = ledger.has_more_to_schedule();
         for _ in 0..ARRIVALS_AT_ONCE {

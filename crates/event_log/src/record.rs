@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use model::{Cause, Event, FunctionId, TickCheckpoint};
+use model::{Cause, Event, FunctionId, LaggingTenants, TickCheckpoint};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -22,6 +22,8 @@ pub enum Record {
     Retired(Writer, Range<u64>),
     /// The highest is kept through trims. Losing it can only make ticks run once more.
     Ticked(TickCheckpoint),
+    /// The same, from cluster version 11, while some tenants' ticks wait.
+    TickedExcept(TickCheckpoint, LaggingTenants),
 }
 
 /// One life of one process that accepts events.

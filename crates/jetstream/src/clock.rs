@@ -25,6 +25,13 @@ impl StoreClock {
         Self(servers.iter().cloned().map(ServerClock::follow).collect())
     }
 
+    /// The best estimate, for what must be neither early nor late.
+    pub fn now(&self) -> u64 {
+        let (own, times) = self.times();
+        let middle = |index: usize| times.get(index / 2).copied().unwrap_or(own);
+        own.clamp(middle(times.len().saturating_sub(1)), middle(times.len()))
+    }
+
     /// For recording when an age begins.
     pub fn now_at_most(&self) -> u64 {
         let (own, times) = self.times();
@@ -116,8 +123,8 @@ impl ServerClock {
 mod tests {
     use super::*;
 
-    /// The bounds in seconds from our own time, with servers that are so far ahead, or have not answered.
-    fn bounds(ahead_s: [Option<i64>; 3]) -> [i64; 2] {
+    /// The bounds, with the estimate between them, in seconds from our own time, with servers that are so far ahead, or have not answered.
+    fn bounds(ahead_s: [Option<i64>; 3]) -> [i64; 3] {
         let own = wire::unix_ms();
         let reading = |s| Reading {
             unix_ms: own.saturating_add_signed(s * 1000),
@@ -126,14 +133,15 @@ mod tests {
             is_current: true,
         };
         let clock = StoreClock(ahead_s.map(|s| ServerClock(watch::channel(s.map(reading)).1)).into());
-        [clock.now_at_least(), clock.now_at_most()]
+        [clock.now_at_least(), clock.now(), clock.now_at_most()]
             .map(|ms| (ms as i64 - own as i64 + 100).div_euclid(10_000) * 10)
     }
 
     #[test]
     fn the_bounds_enclose_the_median_whichever_servers_have_answered() {
-        assert_eq!(bounds([Some(30), Some(-20), Some(10)]), [10, 10]);
-        assert_eq!(bounds([Some(30), Some(-20), None]), [-20, 30]);
-        assert_eq!(bounds([Some(30), None, None]), [-60, 60]);
+        assert_eq!(bounds([Some(30), Some(-20), Some(10)]), [10, 10, 10]);
+        assert_eq!(bounds([Some(30), Some(-20), None]), [-20, 0, 30]);
+        assert_eq!(bounds([Some(30), None, None]), [-60, 30, 60]);
+        assert_eq!(bounds([None; 3]), [-60, 0, 60]);
     }
 }

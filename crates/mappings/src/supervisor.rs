@@ -125,6 +125,10 @@ impl Pollers {
         timeout(KAFKA_ENDS_TIMEOUT, ends).await.ok()?.ok()
     }
 
+    pub fn statuses(&self) -> Vec<(Key, TriggerStatus)> {
+        lock(&self.0.statuses).iter().map(|(key, status)| (key.clone(), status.get())).collect()
+    }
+
     pub fn status(&self, tenant: TenantId, key: &str) -> Option<TriggerStatus> {
         lock(&self.0.statuses).get(&(tenant, key.to_owned())).map(Status::get)
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Destination, Resource, Revision};
+use crate::{Destination, Resource, Revision, Since, TenantId};
 
 /// One of EventBridge Scheduler's. Its name is `GROUP/NAME`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -34,6 +34,9 @@ pub struct Rule {
     pub timer: Timer,
     /// By ID.
     pub targets: BTreeMap<String, TickTarget>,
+    /// When it last got a target after having none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub targeted_unix_ms: Option<u64>,
     pub role: Option<String>,
     pub description: Option<String>,
     pub tags: BTreeMap<String, String>,
@@ -60,6 +63,9 @@ pub struct Timer {
     pub since_unix_ms: u64,
     /// At which it was first stored. Zero until it has been read back from etcd.
     pub revision: Revision,
+    /// The last tick of the timers that it has replaced.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub earlier_tick_unix_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -82,6 +88,9 @@ pub struct TickCheckpoint {
     pub revision: Revision,
 }
 
+/// The tenants that a [`TickCheckpoint`] does not hold for, each with the earlier time that does.
+pub type LaggingTenants = BTreeMap<TenantId, u64>;
+
 /// What the dispatcher that runs a schedule or a mapping knows of it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TriggerStatus {
@@ -95,8 +104,11 @@ pub struct TriggerStatus {
     pub lag: Option<u64>,
     /// With its time.
     pub last_error: Option<(u64, String)>,
-    /// Whether a mapping has not got past that error yet.
+    /// Whether it has not got past that error yet.
     pub is_failing: bool,
+    /// No tick from this one on has been queued.
+    #[serde(default, with = "Since::<11>")]
+    pub failing_since_unix_ms: Option<u64>,
 }
 
 impl Resource {

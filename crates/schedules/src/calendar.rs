@@ -1,22 +1,13 @@
 //! The times that EventBridge's `at`, `rate` and `cron` expressions stand for.
 
-use std::cmp::Ordering;
-use std::num::{NonZeroU32, NonZeroUsize};
-use std::ops::RangeInclusive;
+use std::num::NonZeroU32;
 
-use croner::errors::CronError;
-use croner::parser::{CronParser, Seconds, Year};
-use croner::{CivilDateTime, Cron, CronDateTime, Resolution, Weekday};
 use jiff::civil::DateTime;
-use jiff::tz::{AmbiguousOffset, TimeZone, TimeZoneDatabase};
-use jiff::{SignedDuration, Timestamp};
+use jiff::tz::{TimeZone, TimeZoneDatabase};
 use model::Timer;
 
+use crate::cron::Cron;
 use crate::tuning::MAX_EXPRESSION_BYTES;
-
-const MONTHS: [&str; 12] =
-    ["JAN", "FEB", "MAR", "APR", "MAY", "JUN", "JUL", "AUG", "SEP", "OCT", "NOV", "DEC"];
-const WEEKDAYS: [&str; 7] = ["SUN", "MON", "TUE", "WED", "THU", "FRI", "SAT"];
 
 /// All the ticks of one timer, in Unix milliseconds.
 pub struct Calendar {
@@ -30,7 +21,7 @@ pub struct Calendar {
 enum Pattern {
     At(u64),
     Rate { origin: u64, period: u64 },
-    Cron(Box<Cron>, TimeZone),
+    Cron(Box<Cron>),
 }
 
 #[derive(Debug, PartialEq, thiserror::Error)]
@@ -64,7 +55,7 @@ impl Calendar {
                 origin: timing.start_unix_ms.unwrap_or(timer.since_unix_ms),
                 period: parse_rate(rate).ok_or(TimingError::Rate)?,
             },
-            Some(("cron", fields)) => Pattern::Cron(Box::new(parse_cron(fields)?), zone),
+            Some(("cron", fields)) => Pattern::Cron(Cron::parse(fields, zone)?.into()),
             _ => return Err(TimingError::UnknownForm),
         };
         // As in EventBridge, a one-time schedule has no start or end.
@@ -95,15 +86,21 @@ impl Calendar {
             Pattern::Rate { origin, period } => {
                 origin + after.checked_sub(*origin).map_or(0, |passed| (passed / period + 1) * period)
             }
-            Pattern::Cron(cron, zone) => next_of_cron(cron, zone, after)?,
+            Pattern::Cron(cron) => cron.next_after(after)?,
         };
         (after < next && next <= self.last).then(|| next + self.delay)
     }
 
-    /// By bisection, as there may be very many.
     pub fn last_until(&self, time: u64) -> Option<u64> {
+        self.last_between(0, time)
+    }
+
+    /// By bisection, as there may be very many.
+    pub fn last_between(&self, after: u64, time: u64) -> Option<u64> {
         let next_until = |after| self.next_after(after).filter(|next| *next <= time);
-        let (mut latest, mut none_after) = (next_until(0)?, time);
+        let first = next_until(after)?;
+        let Some(second) = next_until(first) else { return Some(first) };
+        let (mut latest, mut none_after) = (second, time);
         while latest < none_after {
             let middle = latest.midpoint(none_after);
             match next_until(middle) {
@@ -139,91 +136,9 @@ fn parse_rate(text: &str) -> Option<u64> {
     Some(u64::from(count.parse::<NonZeroU32>().ok()?.get()) * unit_minutes * 60_000)
 }
 
-fn parse_cron(text: &str) -> Result<Cron, TimingError> {
-    let fields: Vec<_> = text.split_whitespace().collect();
-    let [minute, hour, day, month, weekday, year] = fields[..] else {
-        return Err(TimingError::FieldCount(fields.len()));
-    };
-    if (day == "?") == (weekday == "?") {
-        return Err(TimingError::Days);
-    }
-    // Alone, EventBridge's L is the last day of the week.
-    let weekday = if weekday == "L" { "SAT" } else { weekday };
-    let (minute, hour, day) =
-        (unwrap(minute, 0..=59, &[]), unwrap(hour, 0..=23, &[]), unwrap(day, 1..=31, &[]));
-    let (month, weekday) = (unwrap(month, 1..=12, &MONTHS), unwrap(weekday, 1..=7, &WEEKDAYS));
-    let parser = CronParser::builder().seconds(Seconds::Required).year(Year::Required);
-    let parser = parser.alternative_weekdays(true).sloppy_ranges(true).build();
-    let pattern = format!("0 {minute} {hour} {day} {month} {weekday} {year}");
-    parser.parse(&pattern).map_err(|error| TimingError::Cron(error.to_string()))
-}
-
-/// EventBridge's ranges may wrap around, as `22-2` and `FRI-MON` do. `croner` takes those as lists.
-fn unwrap(field: &str, all: RangeInclusive<usize>, names: &[&str]) -> String {
-    let number = |text: &str| {
-        let named = || Some(names.iter().position(|name| name.eq_ignore_ascii_case(text))? + 1);
-        text.parse().ok().or_else(named).filter(|number| all.contains(number))
-    };
-    let list = |part: &str| {
-        let (range, step) = part.split_once('/').unwrap_or((part, "1"));
-        let ((first, last), step) = (range.split_once('-')?, step.parse::<NonZeroUsize>().ok()?);
-        let (first, last) = (number(first)?, number(last)?);
-        let values = (first..=*all.end()).chain(*all.start()..=last).step_by(step.get());
-        (first > last).then(|| values.map(|it| it.to_string()).collect::<Vec<_>>().join(","))
-    };
-    field.split(',').map(|part| list(part).unwrap_or_else(|| part.to_owned())).collect::<Vec<_>>().join(",")
-}
-
-/// As in EventBridge, a time of day that daylight saving skips has no tick, and one that it repeats has only the first.
-fn next_of_cron(cron: &Cron, zone: &TimeZone, after: u64) -> Option<u64> {
-    let after = Timestamp::from_second((after / 1000).try_into().ok()?).ok()?;
-    let mut wall = WallTime(zone.to_datetime(after));
-    loop {
-        wall = cron.find_next_occurrence(&wall, false).ok()?;
-        let ambiguous = zone.to_ambiguous_timestamp(wall.0);
-        let is_skipped = matches!(ambiguous.offset(), AmbiguousOffset::Gap { .. });
-        let time = ambiguous.earlier().ok()?;
-        if !is_skipped && time > after {
-            return time.as_millisecond().try_into().ok();
-        }
-    }
-}
-
-/// Lets `croner` search times of day, with no time zone.
-#[derive(Clone)]
-struct WallTime(DateTime);
-
-impl CronDateTime for WallTime {
-    fn to_civil(&self) -> CivilDateTime {
-        let time = self.0;
-        let [month, day, hour, minute, second] =
-            [time.month(), time.day(), time.hour(), time.minute(), time.second()].map(|it| it as u32);
-        CivilDateTime::from_ymd_hms_opt(time.year().into(), month, day, hour, minute, second)
-            .expect("both libraries have the same calendar")
-    }
-
-    fn civil_weekday(&self) -> Weekday {
-        Weekday::from_days_from_sunday(self.0.weekday().to_sunday_zero_offset() as u32)
-    }
-
-    fn resolve_civil(&self, civil: CivilDateTime) -> Result<Resolution<Self>, CronError> {
-        let [month, day, hour, minute, second] =
-            [civil.month(), civil.day(), civil.hour(), civil.minute(), civil.second()].map(|it| it as i8);
-        let time = DateTime::new(civil.year() as i16, month, day, hour, minute, second, 0);
-        time.map(|time| Resolution::Single(Self(time))).map_err(|_| CronError::InvalidDate)
-    }
-
-    fn checked_add_seconds(&self, seconds: i64) -> Option<Self> {
-        self.0.checked_add(SignedDuration::from_secs(seconds)).ok().map(Self)
-    }
-
-    fn cmp_instant(&self, other: &Self) -> Ordering {
-        self.0.cmp(&other.0)
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use jiff::Timestamp;
     use model::Timing;
 
     use super::*;
@@ -273,6 +188,11 @@ mod tests {
             ("cron(0 0 3W * ? *)", "01-04 00:00, 02-03 00:00, 03-03 00:00"),
             ("cron(0 22-1 * * ? *)", "01-01 00:00, 01-01 01:00, 01-01 22:00"),
             ("cron(0 0 ? * SAT-MON *)", "01-02 00:00, 01-03 00:00, 01-04 00:00"),
+            ("cron(0 0 L-2 * ? *)", "01-29 00:00, 02-26 00:00, 03-29 00:00"),
+            ("cron(0 0 L-30 * ? *)", "01-01 00:00, 03-01 00:00, 05-01 00:00"),
+            ("cron(0 0 ? 1 1#1 */3)", "01-03 00:00, 01-06 00:00, 01-02 00:00"),
+            ("cron(0 0 ? 1 1#1 2028,2030-4999/3)", "01-02 00:00, 01-06 00:00, 01-02 00:00"),
+            ("cron(0 0 29 2 ? 2001-4999/2,2002-4999/4,4996)", ""),
             ("cron(0 0 30 FEB ? *)", ""),
             ("cron(0 0 1 1 ? 2026)", ""),
         ] {

@@ -1,6 +1,7 @@
 //! When schedules are due, and the events that their ticks become. It reads no clock and does no I/O.
 
 mod calendar;
+mod cron;
 pub mod scaling;
 mod tick;
 mod timetable;

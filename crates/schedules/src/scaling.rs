@@ -20,9 +20,7 @@ pub fn take_action(booking: &mut Booking, action: &ScheduledAction, provisioned:
 /// Takes the actions that have come due, and returns what `provisioned` becomes. One that was due several times is taken once.
 pub fn catch_up(booking: &mut Booking, mut provisioned: u32, now: u64) -> u32 {
     let since = booking.through_unix_ms;
-    let due = |(calendar, action): (Calendar, _)| {
-        Some((calendar.last_until(now).filter(|it| *it > since)?, action))
-    };
+    let due = |(calendar, action): (Calendar, _)| Some((calendar.last_between(since, now)?, action));
     let mut due: Vec<_> = calendars(booking).into_iter().filter_map(due).collect();
     due.sort_by_key(|(time, action): &(_, ScheduledAction)| (*time, action.min));
     for (time, action) in due {
@@ -37,18 +35,21 @@ pub fn catch_up(booking: &mut Booking, mut provisioned: u32, now: u64) -> u32 {
 pub fn forecast(booking: &Booking, mut provisioned: u32) -> Vec<(u64, u32)> {
     let (calendars, mut future) = (calendars(booking), booking.clone());
     let mut next: Vec<_> = calendars.iter().map(|(it, _)| it.next_after(booking.through_unix_ms)).collect();
-    let step = || {
+    let mut is_taken = vec![false; next.len()];
+    let step = |count: usize| {
+        // A frequent action must not hide a later one.
         let due = next
             .iter()
             .enumerate()
+            .filter(|(index, _)| count < FORECAST_STEPS || !is_taken[*index])
             .filter_map(|(index, time)| Some(((*time)?, calendars[index].1.min, index)));
         let (time, _, index) = due.min()?;
         let (calendar, action) = &calendars[index];
-        next[index] = calendar.next_after(time);
+        (next[index], is_taken[index]) = (calendar.next_after(time), true);
         provisioned = take_action(&mut future, action, provisioned);
         Some((time, provisioned))
     };
-    std::iter::from_fn(step).take(FORECAST_STEPS).collect()
+    (0..).map_while(step).collect()
 }
 
 fn calendars(booking: &Booking) -> Vec<(Calendar, ScheduledAction)> {
@@ -94,6 +95,14 @@ mod tests {
         let steps = forecast(&booking, 2);
 
         assert_eq!(steps[..4], [(9 * HOUR, 500), (12 * HOUR, 500), (18 * HOUR, 5), (33 * HOUR, 500)]);
+    }
+
+    #[test]
+    fn a_frequent_action_hides_no_later_one() {
+        let mut booking = booking(&[(9, Some(1), None), (12, Some(500), None)]);
+        booking.actions.get_mut("12").unwrap().timer.timing.expression = "at(1971-01-01T00:00:00)".into();
+
+        assert_eq!(forecast(&booking, 0).last(), Some(&(365 * 24 * HOUR, 500)));
     }
 
     #[test]

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use jiff::Timestamp;
 use model::{
     Account, Destination, Event, FunctionId, RequestId, Resource, Schedule, Target, TenantId, TickTarget,
+    Timer,
 };
 use ring::digest::{SHA256, digest};
 use serde_json::json;
@@ -16,23 +17,43 @@ use crate::tuning::{DEFAULT_MAX_AGE_S, DEFAULT_RETRIES};
 pub struct Tick {
     pub(crate) account: Arc<Account>,
     /// In the account's resources.
-    pub(crate) key: Arc<str>,
+    pub key: Arc<str>,
     pub(crate) due_unix_ms: u64,
-    /// Earlier than that, within a flexible window.
+    /// Whether ticks before it were skipped, after a long stop.
+    pub follows_gap: bool,
+    /// Earlier than its due time, within a flexible window.
     pub(crate) scheduled_unix_ms: u64,
 }
 
 /// A tick's event for one target.
 pub struct Offer {
     pub event: Event,
-    /// It is given up if it has not been queued by then, or after this many more tries.
+    /// It is given up if it has not been queued by then.
     pub until_unix_ms: u64,
-    pub retries: u32,
+    /// The same, for a backlog that is full.
+    pub retry_until_unix_ms: u64,
 }
 
 impl Tick {
     pub fn due_unix_ms(&self) -> u64 {
         self.due_unix_ms
+    }
+
+    pub fn tenant(&self) -> TenantId {
+        self.account.tenant.id
+    }
+
+    pub fn timer(&self) -> Option<&Timer> {
+        self.account.resources.get(&*self.key)?.timer()
+    }
+
+    /// Takes in a later state of its account. Returns false if its timer has been replaced or deleted.
+    pub fn follow(&mut self, account: &Arc<Account>) -> bool {
+        let is_in_force = account.resources.get(&*self.key).and_then(|it| it.timer()) == self.timer();
+        if is_in_force {
+            self.account = account.clone();
+        }
+        is_in_force
     }
 
     /// Why it must be dropped. As on AWS, a schedule's role is read at each tick.
@@ -111,10 +132,13 @@ impl Tick {
             payload: Bytes::from(payload),
         };
         let max_age_ms = u64::from(target.max_age_s.unwrap_or(DEFAULT_MAX_AGE_S)) * 1000;
+        // As in EventBridge, all of the retries together last for a day.
+        let retries = u64::from(target.retries.unwrap_or(DEFAULT_RETRIES));
+        let retry_ms = u64::from(DEFAULT_MAX_AGE_S) * 1000 * retries / u64::from(DEFAULT_RETRIES);
         Offer {
             event,
             until_unix_ms: self.due_unix_ms + max_age_ms,
-            retries: target.retries.unwrap_or(DEFAULT_RETRIES),
+            retry_until_unix_ms: self.due_unix_ms + retry_ms,
         }
     }
 }

@@ -3,9 +3,9 @@
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
-use model::{Account, Catalog, TenantId, TickCheckpoint, Timer, TriggerStatus};
+use model::{Account, Catalog, LaggingTenants, TenantId, TickCheckpoint, Timer, TriggerStatus};
 
-use crate::tuning::CATCH_UP_MS;
+use crate::tuning::{CATCH_UP_MS, MAX_CHECKPOINT_LAG_MS};
 use crate::{Calendar, Tick};
 
 type Key = (TenantId, Arc<str>);
@@ -14,6 +14,8 @@ pub struct Timetable {
     catalog: Arc<Catalog>,
     /// Where the last holder of the shard got to.
     resumes_from: TickCheckpoint,
+    lagged: LaggingTenants,
+    resumed_at: u64,
     entries: HashMap<Key, Entry>,
     /// Each timer's next tick is in one of these two, so it has one at a time under way.
     waiting: BTreeSet<(u64, Key)>,
@@ -26,19 +28,25 @@ struct Entry {
     timer: Timer,
     calendar: Calendar,
     next: Option<u64>,
-    last_error: Option<(u64, String)>,
 }
 
 impl Timetable {
-    /// With no checkpoint, as after a restore, nothing says which old ticks have run. Only recent ones are then made up for.
-    pub fn new(checkpoint: Option<TickCheckpoint>, now: u64) -> Self {
-        let recent = TickCheckpoint {
+    /// For a shard that has none, as after a restore. Nothing says which old ticks have run, so only recent ones are made up for.
+    pub fn first_checkpoint(now: u64) -> TickCheckpoint {
+        TickCheckpoint {
             through_unix_ms: now.saturating_sub(CATCH_UP_MS),
             revision: model::Revision(i64::MAX),
-        };
+        }
+    }
+
+    pub fn new(checkpoint: Option<(TickCheckpoint, LaggingTenants)>, now: u64) -> Self {
+        let (resumes_from, lagged) =
+            checkpoint.unwrap_or((Self::first_checkpoint(now), LaggingTenants::new()));
         Self {
             catalog: Arc::default(),
-            resumes_from: checkpoint.unwrap_or(recent),
+            resumes_from,
+            lagged,
+            resumed_at: now,
             entries: HashMap::new(),
             waiting: BTreeSet::new(),
             taken: BTreeSet::new(),
@@ -87,14 +95,16 @@ impl Timetable {
         while self.is_due(now) {
             let Some((mut due, key)) = self.waiting.pop_first() else { break };
             let entry = self.entries.get_mut(&key).expect("a tick goes with its timer");
-            if due + CATCH_UP_MS < now {
-                due = entry.calendar.last_until(now - CATCH_UP_MS).unwrap_or(due);
+            let first_due = due;
+            if due + CATCH_UP_MS < self.resumed_at {
+                due = entry.calendar.last_until(self.resumed_at - CATCH_UP_MS).unwrap_or(due);
                 entry.next = Some(due);
             }
             ticks.push(Tick {
                 account: self.catalog.accounts[&key.0].clone(),
                 key: key.1.clone(),
                 due_unix_ms: due,
+                follows_gap: due != first_due,
                 scheduled_unix_ms: entry.calendar.scheduled_time(due),
             });
             self.taken.insert((due, key));
@@ -102,22 +112,32 @@ impl Timetable {
         ticks
     }
 
-    /// The tick's events have been stored, or given up for this reason.
-    pub fn finish(&mut self, tick: Tick, error: Option<String>) {
-        let taken = (tick.due_unix_ms, (tick.account.tenant.id, tick.key));
-        if self.taken.remove(&taken) {
+    /// The tick's events have been stored, or given up.
+    pub fn finish(&mut self, tick: Tick) {
+        let taken = (tick.due_unix_ms, (tick.tenant(), tick.key.clone()));
+        // A timer that has replaced the tick's own may be due at the same time.
+        let is_current = self.entries.get(&taken.1).map(|entry| &entry.timer) == tick.timer();
+        if is_current && self.taken.remove(&taken) {
             let (due, key) = taken;
             let entry = self.entries.get_mut(&key).expect("a tick goes with its timer");
-            entry.last_error = error.map(|error| (due, error)).or(entry.last_error.take());
             entry.next = entry.calendar.next_after(due);
             self.waiting.extend(entry.next.map(|next| (next, key)));
         }
     }
 
-    pub fn checkpoint(&self) -> TickCheckpoint {
-        let pending = [&self.waiting, &self.taken].into_iter().filter_map(BTreeSet::first);
-        let through_unix_ms = pending.fold(self.now, |through, (due, _)| through.min(due - 1));
-        TickCheckpoint { through_unix_ms, revision: self.catalog.revision }
+    /// Unless it `may_except` tenants, the checkpoint stays behind all that lag.
+    pub fn checkpoint(&self, may_except: bool) -> (TickCheckpoint, LaggingTenants) {
+        let (mut through_unix_ms, mut lagging) = (self.now, LaggingTenants::new());
+        for pending in [&self.waiting, &self.taken] {
+            let mut pending = pending.iter().peekable();
+            while let Some((due, (tenant, _))) =
+                pending.next_if(|(due, _)| may_except && due + MAX_CHECKPOINT_LAG_MS < self.now)
+            {
+                lagging.entry(*tenant).and_modify(|it| *it = (due - 1).min(*it)).or_insert(due - 1);
+            }
+            through_unix_ms = pending.next().map_or(through_unix_ms, |(due, _)| through_unix_ms.min(due - 1));
+        }
+        (TickCheckpoint { through_unix_ms, revision: self.catalog.revision }, lagging)
     }
 
     pub fn status(&self, tenant: TenantId, key: &str) -> Option<TriggerStatus> {
@@ -125,7 +145,6 @@ impl Timetable {
         Some(TriggerStatus {
             timer_revision: Some(entry.timer.revision),
             pending_unix_ms: entry.next,
-            last_error: entry.last_error.clone(),
             ..TriggerStatus::default()
         })
     }
@@ -138,9 +157,10 @@ impl Timetable {
         // Control has refused what this would.
         let Ok(calendar) = Calendar::new(timer) else { return };
         let is_covered = timer.revision <= self.resumes_from.revision;
-        let next = calendar.next_after(if is_covered { self.resumes_from.through_unix_ms } else { 0 });
+        let through = self.lagged.get(&key.0).unwrap_or(&self.resumes_from.through_unix_ms);
+        let next = calendar.next_after(if is_covered { *through } else { 0 });
         self.waiting.extend(next.map(|next| (next, key.clone())));
-        self.entries.insert(key, Entry { timer: timer.clone(), calendar, next, last_error: None });
+        self.entries.insert(key, Entry { timer: timer.clone(), calendar, next });
     }
 
     fn remove(&mut self, key: &Key) {
@@ -168,16 +188,22 @@ mod tests {
             timing: Timing { expression: "rate(1 minute)".into(), ..Timing::default() },
             since_unix_ms: START + since_minute * MINUTE,
             revision: catalog.revision,
+            earlier_tick_unix_ms: None,
         };
         let function = Destination { function: name.into(), qualifier: None };
         let target = TickTarget { function, input: None, max_age_s: None, retries: None };
         let targets = [("1".into(), target)].into();
-        let rule = Rule { timer, targets, role: None, description: None, tags: [].into() };
+        let rule =
+            Rule { timer, targets, targeted_unix_ms: None, role: None, description: None, tags: [].into() };
         Arc::make_mut(catalog.accounts.entry(TenantId(0)).or_default()).put_resource(name, rule);
         Arc::new(catalog)
     }
 
-    fn resume(catalog: &Arc<Catalog>, checkpoint: Option<TickCheckpoint>, minute: u64) -> Timetable {
+    fn resume(
+        catalog: &Arc<Catalog>,
+        checkpoint: Option<(TickCheckpoint, LaggingTenants)>,
+        minute: u64,
+    ) -> Timetable {
         let mut timetable = Timetable::new(checkpoint, START + minute * MINUTE);
         timetable.follow(catalog.clone(), |_| true);
         timetable
@@ -194,7 +220,7 @@ mod tests {
             for tick in ticks {
                 let event = tick.offers("here").remove(0).event;
                 stored.push((event.target.function, (tick.due_unix_ms - START) / MINUTE, event.id));
-                timetable.finish(tick, None);
+                timetable.finish(tick);
             }
         }
     }
@@ -210,11 +236,27 @@ mod tests {
         assert_eq!(minutes(&run(&mut first, 1), "a"), [0, 1]);
         let unfinished = first.take_due(START + 2 * MINUTE).remove(0);
 
-        let ticks = run(&mut resume(&catalog, Some(first.checkpoint()), 3), 3);
+        let ticks = run(&mut resume(&catalog, Some(first.checkpoint(true)), 3), 3);
 
         assert_eq!(minutes(&ticks, "a"), [2, 3]);
         assert_eq!(ticks[0].2, unfinished.offers("here")[0].event.id);
         assert_ne!(ticks[0].2, ticks[1].2);
+    }
+
+    #[test]
+    fn a_tick_that_waits_is_left_to_the_successor_and_repeats_no_other_tenants() {
+        let mut catalog = Catalog::clone(&with_rule(&Catalog::default(), "a", 0));
+        let mut other = Account::clone(&with_rule(&Catalog::default(), "bb", 1).accounts[&TenantId(0)]);
+        other.tenant.id = TenantId(1);
+        catalog.accounts.insert(TenantId(1), other.into());
+        let catalog = Arc::new(catalog);
+        let mut first = resume(&catalog, None, 0);
+        let _waiting = first.take_due(START);
+        assert_eq!(minutes(&run(&mut first, 2), "bb"), [1, 2]);
+
+        let ticks = run(&mut resume(&catalog, Some(first.checkpoint(true)), 3), 3);
+
+        assert_eq!((minutes(&ticks, "a"), minutes(&ticks, "bb")), (vec![0, 1, 2, 3], vec![3]));
     }
 
     #[test]
@@ -223,7 +265,7 @@ mod tests {
         let mut cut_off = resume(&old, None, 0);
         run(&mut cut_off, 5);
 
-        let ticks = run(&mut resume(&with_rule(&old, "bb", 4), Some(cut_off.checkpoint()), 6), 6);
+        let ticks = run(&mut resume(&with_rule(&old, "bb", 4), Some(cut_off.checkpoint(true)), 6), 6);
 
         assert_eq!((minutes(&ticks, "a"), minutes(&ticks, "bb")), (vec![6], vec![4, 5, 6]));
     }
@@ -234,7 +276,7 @@ mod tests {
         let mut first = resume(&catalog, None, 0);
         run(&mut first, 0);
 
-        let after_stop = run(&mut resume(&catalog, Some(first.checkpoint()), 10_000), 10_000);
+        let after_stop = run(&mut resume(&catalog, Some(first.checkpoint(true)), 10_000), 10_000);
         let after_restore = run(&mut resume(&catalog, None, 10_000), 10_000);
 
         assert_eq!(minutes(&after_stop, "a"), Vec::from_iter(9940..=10_000));
@@ -248,7 +290,7 @@ mod tests {
         let under_way = timetable.take_due(START).remove(0);
 
         timetable.follow(with_rule(&old, "a", 3), |_| true);
-        timetable.finish(under_way, None);
+        timetable.finish(under_way);
         assert_eq!(minutes(&run(&mut timetable, 4), "a"), [3, 4]);
 
         timetable.follow(Arc::default(), |_| true);

@@ -162,7 +162,7 @@ fn register(caller: &Caller, account: &mut Account, name: &str, request: &Reques
         None if action.min.and(action.max).is_none() => {
             return Err(invalid("Give a MinCapacity and a MaxCapacity."));
         }
-        None => bookings::new(function, caller.control.store_clock.now_at_least()),
+        None => bookings::new(function, caller.control.store_clock.now()),
     };
     bookings::edit(caller, account, booking, |booking, provisioned| {
         let is_suspended = request.suspended_state.as_ref().and_then(|it| it.scheduled_scaling_suspended);

@@ -1,14 +1,13 @@
-//! Booked capacity: checks that there is room for a booking, and changes provisioned concurrency when its times come.
+//! Booked capacity: stores bookings, and changes provisioned concurrency when their times come.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use jiff::Timestamp;
 use model::{Account, Booking, Destination, Provisioned, Qualifier, VersionNumber};
 use schedules::scaling::{catch_up, forecast};
 
 use super::invalid;
+use super::room::check_room;
 use crate::Control;
 use crate::caller::Caller;
 use crate::error::Result;
@@ -43,7 +42,7 @@ pub fn edit(
     mut booking: Booking,
     change: impl FnOnce(&mut Booking, u32) -> Result<u32>,
 ) -> Result<()> {
-    let (now, before) = (caller.control.store_clock.now_at_least(), provisioned(account, &booking.function));
+    let (now, before) = (caller.control.store_clock.now(), booked(account, &booking));
     let caught_up = catch_up(&mut booking, before, now);
     let wanted = change(&mut booking, caught_up)?;
     if booking.actions.len() > MAX_ACTIONS {
@@ -70,95 +69,11 @@ pub fn edit(
     Ok(())
 }
 
-/// Whether an alias can have these levels from these times on: within its limit, and within its partition's seats, beside all
-/// that is provisioned or booked for the same times.
-pub fn check_room(
-    control: &Control,
-    account: &Account,
-    ours: &Destination,
-    steps: &[(u64, u32)],
-) -> Result<(), String> {
-    let catalog = control.mirror.catalog();
-    let reserved = |function: &str| account.functions.get(function).and_then(|it| it.reserved_concurrency);
-    let shares_limit = |function: &str| {
-        function == ours.function || (reserved(function), reserved(&ours.function)) == (None, None)
-    };
-    let limit = limit(account, &ours.function);
-    let mut within_limit = Demand::default();
-    within_limit.add(account, Some(ours), shares_limit);
-    within_limit.check(steps, limit.into()).map_err(|(when, wanted, free)| {
-        let whose = if reserved(&ours.function).is_some() { "function's reserved" } else { "account's unreserved" };
-        format!("From {when} {wanted} sandboxes would be booked, but the {whose} concurrency of {limit} has room for {free}.")
-    })?;
-
-    let mut in_partition = Demand::default();
-    in_partition.add(account, Some(ours), |_| true);
-    for other in catalog
-        .accounts
-        .values()
-        .filter(|it| it.home() == account.home() && it.tenant.id != account.tenant.id)
-    {
-        in_partition.add(other, None, |_| true);
-    }
-    let seats = control.seats.of(catalog.cell(account.home()).cell.roster.iter().copied());
-    in_partition.check(steps, seats * lease::tuning::MAX_PROVISIONED_PERCENT / 100).map_err(|(when, wanted, free)| {
-        format!("From {when} {wanted} sandboxes would be booked, but the cluster has room for {free}. Ask the operator to add workers.")
-    })
-}
-
-/// Provisioned concurrency over time.
-#[derive(Default)]
-struct Demand {
-    now: i64,
-    changes: Vec<(u64, i64)>,
-}
-
-impl Demand {
-    fn add(&mut self, account: &Account, except: Option<&Destination>, counts: impl Fn(&str) -> bool) {
-        let functions =
-            account.functions.values().filter(|it| !it.provisioned.is_empty() && counts(&it.name));
-        self.now +=
-            functions.flat_map(|it| it.provisioned.values()).map(|it| i64::from(it.sandboxes)).sum::<i64>();
-        self.now -= except.map_or(0, |ours| i64::from(provisioned(account, ours)));
-        for (_, booking) in account.resources::<Booking>() {
-            if Some(&booking.function) != except && counts(&booking.function.function) {
-                let mut level = i64::from(provisioned(account, &booking.function));
-                let change = |&(time, next): &(u64, u32)| {
-                    (time, i64::from(next) - std::mem::replace(&mut level, next.into()))
-                };
-                self.changes.extend(booking.forecast.iter().map(change));
-            }
-        }
-    }
-
-    /// Fails with the first time at which `steps` don't fit, their level then, and the room.
-    fn check(mut self, steps: &[(u64, u32)], capacity: u64) -> Result<(), (String, u32, i64)> {
-        let ours: HashMap<_, _> = steps.iter().copied().collect();
-        self.changes.extend(steps.iter().map(|(time, _)| (*time, 0)));
-        self.changes.sort_unstable();
-        let mut level = 0;
-        for together in self.changes.chunk_by(|one, next| one.0 == next.0) {
-            let time = together[0].0;
-            self.now += together.iter().map(|(_, change)| change).sum::<i64>();
-            level = ours.get(&time).copied().unwrap_or(level);
-            let free = (capacity as i64 - self.now).max(0);
-            if i64::from(level) > free {
-                return Err((
-                    format!("{:.0}", Timestamp::from_millisecond(time as i64).unwrap_or_default()),
-                    level,
-                    free,
-                ));
-            }
-        }
-        Ok(())
-    }
-}
-
 /// Every control node does this. A booking says how far it has got, so only one takes each action.
 pub async fn take_due_actions(control: Arc<Control>) {
     loop {
         tokio::time::sleep(CHECK_INTERVAL).await;
-        let (catalog, now) = (control.mirror.catalog(), control.store_clock.now_at_least());
+        let (catalog, now) = (control.mirror.catalog(), control.store_clock.now());
         let find = move || {
             let accounts = catalog
                 .accounts
@@ -170,12 +85,30 @@ pub async fn take_due_actions(control: Arc<Control>) {
             // Lower ones first, since they may make the room for the others.
             let mut due: Vec<_> = account
                 .resources::<Booking>()
-                .filter(|(_, it)| is_due(it, now))
+                .filter(|(_, it)| is_due(account, it, now))
                 .map(|(_, it)| it.clone())
                 .collect();
-            due.sort_by_key(|it| it.forecast[0].1 > provisioned(account, &it.function));
+            due.sort_by_key(|it| {
+                it.forecast
+                    .first()
+                    .is_none_or(|(time, level)| *time > now || *level > provisioned(account, &it.function))
+            });
+            let mut bytes = 0;
             for mut booking in due.into_iter().take(MAX_ACTIONS_AT_ONCE) {
-                let before = provisioned(account, &booking.function);
+                if bytes > MAX_BYTES_AT_ONCE {
+                    break;
+                }
+                let records = (
+                    &booking,
+                    account
+                        .functions
+                        .get(&booking.function.function)
+                        .map(|it| (&it.aliases, &it.policies, &it.latest)),
+                );
+                bytes += serde_json::to_vec(&records).map_or(0, |json| json.len());
+                let before = booked(account, &booking);
+                // What the tenant has taken away meanwhile, as by deleting the alias, is not gone back to.
+                booking.standing = booking.standing.map(|it| it.min(provisioned(account, &booking.function)));
                 let wanted = catch_up(&mut booking, before, now);
                 store(account, booking, wanted, now);
             }
@@ -194,35 +127,47 @@ pub async fn take_due_actions(control: Arc<Control>) {
 
 /// Each writes two records, and etcd takes 128 in a transaction.
 const MAX_ACTIONS_AT_ONCE: usize = 50;
+/// Of the records that one tenant's round rewrites. It bounds the transaction, and the calendars that are searched on the
+/// thread that serves everybody's calls.
+const MAX_BYTES_AT_ONCE: usize = 100 << 10;
 
 fn first_due(account: &Account, now: u64) -> Option<&Booking> {
-    account.resources::<Booking>().map(|(_, booking)| booking).find(|booking| is_due(booking, now))
+    account.resources::<Booking>().map(|(_, booking)| booking).find(|booking| is_due(account, booking, now))
 }
 
-fn is_due(booking: &Booking, now: u64) -> bool {
+fn is_due(account: &Account, booking: &Booking, now: u64) -> bool {
     booking.forecast.first().is_some_and(|(time, _)| *time <= now)
+        || possible(account, &booking.function, booked(account, booking))
+            > provisioned(account, &booking.function)
 }
 
-/// Provisions as much of `wanted` as the limit still allows, and notes in the booking if that is less.
+/// What the alias should have now. It has less if the last action found no room, or no published version.
+pub fn booked(account: &Account, booking: &Booking) -> u32 {
+    let owed = if booking.is_declared || booking.last_error.is_some() { booking.min } else { 0 };
+    provisioned(account, &booking.function).max(owed)
+}
+
+/// As much of `wanted` as the limit allows. Less is always possible.
+fn possible(account: &Account, ours: &Destination, wanted: u32) -> u32 {
+    let before = provisioned(account, ours);
+    if wanted <= before || !has_published_version(account, ours) {
+        return wanted.min(before);
+    }
+    let reserved = account.functions[&ours.function].reserved_concurrency;
+    let sharing = account.functions.values();
+    let sharing =
+        sharing.filter(|it| it.name == ours.function || (it.reserved_concurrency, reserved) == (None, None));
+    let all: u64 = sharing.flat_map(|it| it.provisioned.values()).map(|it| u64::from(it.sandboxes)).sum();
+    let free = u64::from(limit(account, &ours.function)).saturating_sub(all - u64::from(before));
+    wanted.min((free as u32).max(before))
+}
+
+/// Provisions as much of `wanted` as is possible, and notes in the booking if that is less.
 fn store(account: &mut Account, mut booking: Booking, wanted: u32, now: u64) {
-    let (ours, before) = (booking.function.clone(), provisioned(account, &booking.function));
-    let mut level = before;
-    if wanted != before && has_published_version(account, &ours) {
-        let shares_limit = |it: &&Arc<model::Function>| {
-            it.name == ours.function
-                || (it.reserved_concurrency, account.functions[&ours.function].reserved_concurrency)
-                    == (None, None)
-        };
-        let all: u64 = account
-            .functions
-            .values()
-            .filter(shares_limit)
-            .flat_map(|it| it.provisioned.values())
-            .map(|it| u64::from(it.sandboxes))
-            .sum();
-        let free = u64::from(limit(account, &ours.function)).saturating_sub(all - u64::from(before));
-        level = wanted.min((free as u32).max(before));
-        let function = Arc::make_mut(account.functions.get_mut(&ours.function).expect("it has a version"));
+    let (ours, level) = (booking.function.clone(), possible(account, &booking.function, wanted));
+    if level != provisioned(account, &ours) {
+        let function =
+            Arc::make_mut(account.functions.get_mut(&ours.function).expect("it has or gets sandboxes"));
         match level {
             0 => function.provisioned.remove(&qualifier(&ours)),
             sandboxes => function
@@ -230,6 +175,7 @@ fn store(account: &mut Account, mut booking: Booking, wanted: u32, now: u64) {
                 .insert(qualifier(&ours), Provisioned { sandboxes, modified_unix_ms: now }),
         };
     }
+    booking.last_error = None;
     if level != wanted {
         let cause = if has_published_version(account, &ours) {
             "the concurrency limit has no room for more"
@@ -238,7 +184,7 @@ fn store(account: &mut Account, mut booking: Booking, wanted: u32, now: u64) {
         };
         booking.last_error = Some((now, format!("{level} of {wanted} sandboxes were provisioned: {cause}")));
     }
-    booking.forecast = forecast(&booking, level);
+    booking.forecast = forecast(&booking, wanted);
     account.put_resource(&name(&ours), booking);
 }
 
@@ -249,7 +195,7 @@ pub fn has_published_version(account: &Account, ours: &Destination) -> bool {
     version().is_some_and(|version| version.number != VersionNumber::Latest)
 }
 
-fn limit(account: &Account, function: &str) -> u32 {
+pub fn limit(account: &Account, function: &str) -> u32 {
     let reserved = account.functions.get(function).and_then(|it| it.reserved_concurrency);
     reserved.unwrap_or_else(|| account.unreserved_concurrency())
 }
@@ -265,20 +211,4 @@ pub fn name(ours: &Destination) -> String {
 
 fn qualifier(ours: &Destination) -> String {
     ours.qualifier.as_ref().unwrap_or(&Qualifier::LATEST).to_string()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn bookings_compete_only_while_they_overlap() {
-        let others = || Demand { now: 10, changes: vec![(5000, 70), (9000, -70)] };
-
-        assert!(others().check(&[(1000, 90), (5000, 20), (9000, 90)], 100).is_ok());
-        assert_eq!(
-            others().check(&[(1000, 90), (6000, 0)], 100),
-            Err(("1970-01-01T00:00:05Z".into(), 90, 20))
-        );
-    }
 }

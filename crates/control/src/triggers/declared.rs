@@ -78,7 +78,7 @@ fn set_schedule(named: &Named, account: &mut Account, declared: &DeclaredTrigger
 
 /// Each time at which a booking begins or ends becomes an action, which sets the sum of those in force.
 fn set_bookings(named: &Named, account: &mut Account, declared: &DeclaredTriggers) -> Result<()> {
-    let (caller, now) = (&named.caller, named.caller.control.store_clock.now_at_least());
+    let (caller, now) = (&named.caller, named.caller.control.store_clock.now());
     let ours = Destination { function: named.name.clone(), qualifier: named.qualifier.clone() };
     in_range("bookings.length", declared.bookings.len(), 0..=bookings::MAX_ACTIONS / 2)?;
     let zone = schedules::time_zone(declared.time_zone.as_deref()).map_err(invalid)?;

@@ -6,11 +6,13 @@ pub mod declared;
 mod groups;
 pub mod mappings;
 mod overview;
+mod room;
 pub mod rules;
 mod scheduler;
 mod seats;
 mod timers;
 
+pub use room::check_seats;
 pub use seats::Seats;
 
 use std::collections::BTreeMap;

@@ -9,7 +9,7 @@ use model::{
 use schedules::Calendar;
 use serde::Deserialize;
 
-use super::{PAGE, bookings, statuses};
+use super::{PAGE, bookings, room, statuses, timers};
 use crate::Routes;
 use crate::caller::Caller;
 use crate::error::Result;
@@ -42,7 +42,7 @@ async fn list(caller: Caller, Query(search): Query<Search>) -> Result<Json<Trigg
     }
     let statuses = statuses(&caller, listed.iter().map(|(key, _)| (*key).clone()).collect()).await;
     let (is_partial, mut statuses) = (statuses.is_none(), statuses.into_iter().flatten());
-    let now = caller.control.store_clock.now_at_least();
+    let now = caller.control.store_clock.now();
     let summary = |(key, resource): (&String, &std::sync::Arc<Resource>)| {
         let mut summary = summarize(key, resource, statuses.next().unwrap_or_default(), now);
         if let Resource::Booking(booking) = &**resource {
@@ -83,6 +83,11 @@ fn summarize(key: &str, resource: &Resource, status: TriggerStatus, now: u64) ->
     if let Some(timer) = resource.timer() {
         describe_timer(&mut summary, timer, &status, now);
     }
+    if let Resource::Rule(rule) = resource {
+        summary
+            .last_run_unix_ms
+            .take_if(|time| rule.targets.is_empty() || Some(*time) < rule.targeted_unix_ms);
+    }
     if let Resource::Mapping(mapping) = resource {
         describe_mapping(&mut summary, mapping, &status);
     }
@@ -116,10 +121,12 @@ fn describe_booking(
         format!("{provisioned} now{}", next.map(|(_, level)| format!(", then {level}")).unwrap_or_default());
     (summary.last_run_unix_ms, summary.next_run_unix_ms) =
         (booking.last_run_unix_ms, next.map(|(time, _)| *time));
-    let shortage = bookings::check_room(&caller.control, account, &booking.function, &booking.forecast).err();
+    let booked = bookings::booked(account, booking);
+    let steps = [&[(now, booked)][..], &booking.forecast].concat();
+    let shortage = room::check_room(&caller.control, account, &booking.function, &steps).err();
     let state = match next {
         _ if booking.is_suspended => "disabled",
-        Some(_) if shortage.is_some() => "failing",
+        _ if shortage.is_some() || provisioned < booked => "failing",
         Some(_) => "enabled",
         None => "completed",
     };
@@ -133,13 +140,16 @@ fn describe_timer(summary: &mut TriggerSummary, timer: &Timer, status: &TriggerS
     summary.source = format!("{} {}", timing.expression, timing.time_zone.as_deref().unwrap_or("UTC"));
     let Ok(calendar) = Calendar::new(timer) else { return };
     if status.timer_revision == Some(timer.revision) {
-        summary.last_run_unix_ms = calendar.last_until(status.pending_unix_ms.map_or(now, |next| next - 1));
+        let first_unqueued =
+            [status.pending_unix_ms, status.failing_since_unix_ms].into_iter().flatten().min();
+        summary.last_run_unix_ms = timers::last_tick(timer, first_unqueued.map_or(now, |next| next - 1));
         summary.next_run_unix_ms = status.pending_unix_ms;
     } else {
         summary.next_run_unix_ms = calendar.next_after(now);
     }
     let state = match summary.next_run_unix_ms {
         _ if timing.is_disabled => "disabled",
+        _ if status.is_failing => "failing",
         Some(_) => "enabled",
         None => "completed",
     };

@@ -2,7 +2,7 @@
 
 use axum::http::StatusCode;
 use axum::response::Response;
-use model::{Account, Rule, TickTarget, Timing};
+use model::{Account, Rule, TickTarget, Timer, Timing};
 use schedules::{Calendar, rule_arn};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -95,6 +95,8 @@ async fn answer(caller: &Caller, operation: &str, request: Request) -> Result<Va
         "PutTargets" => edit(caller, name, |rule| put_targets(caller, rule, &request.targets)).await,
         "RemoveTargets" => {
             let remove = |rule: &mut Rule| {
+                // A rule from before release 0.4.0 lacks this.
+                rule.targeted_unix_ms = rule.targeted_unix_ms.or((!rule.targets.is_empty()).then_some(0));
                 rule.targets.retain(|id, _| !request.ids.contains(id));
                 Ok(no_failures())
             };
@@ -135,6 +137,7 @@ async fn put(caller: &Caller, request: &Request) -> Result<Value> {
         let mut rule = Rule {
             timer: timers::timer(caller, old.map(|old| &old.timer), &timing)?,
             targets: old.map(|old| old.targets.clone()).unwrap_or_default(),
+            targeted_unix_ms: old.and_then(|old| old.targeted_unix_ms),
             role: request.role_arn.as_ref().map(|it| no_longer_than("roleArn", it, 1600)).transpose()?,
             description: request
                 .description
@@ -164,6 +167,16 @@ fn delete(account: &mut Account, name: &str) -> Result<Value> {
 
 /// All of them, or none.
 fn put_targets(caller: &Caller, rule: &mut Rule, targets: &[Target]) -> Result<Value> {
+    let now = caller.control.store_clock.now();
+    // A rate's first tick is at its start, and a rule gets its first target only after that.
+    if rule.targets.is_empty() && !targets.is_empty() && rule.targeted_unix_ms.replace(now).is_none() {
+        rule.timer = Timer {
+            id: rule.timer.id,
+            timing: rule.timer.timing.clone(),
+            since_unix_ms: now,
+            ..Timer::default()
+        };
+    }
     for Target { id, arn, input, retry_policy, others } in targets {
         check_name("id", id)?;
         others.refuse("a rule's target")?;

@@ -1,5 +1,6 @@
 //! EventBridge Scheduler's schedules.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -260,9 +261,11 @@ fn find<'a>(account: &'a Account, name: &str) -> Result<&'a Schedule> {
 
 /// `ActionAfterCompletion`. Every control node does this, and whichever comes first succeeds.
 pub async fn delete_completed(control: Arc<Control>) {
+    let mut kept = HashSet::new();
     loop {
         tokio::time::sleep(COMPLETION_CHECK_INTERVAL).await;
-        let (catalog, now) = (control.mirror.catalog(), control.store_clock.now_at_least());
+        let (catalog, now) = (control.mirror.catalog(), control.store_clock.now());
+        let mut was_kept = std::mem::take(&mut kept);
         let is_over = move |schedule: &Schedule| {
             let calendar = || Calendar::new(&schedule.timer).ok();
             schedule.deletes_itself
@@ -270,27 +273,43 @@ pub async fn delete_completed(control: Arc<Control>) {
                 && calendar().is_some_and(|calendar| calendar.next_after(now).is_none())
         };
         let find = move || {
+            let mut kept = HashSet::new();
             let of_account = |account: &Arc<Account>| {
-                let over = account.resources::<Schedule>().filter(|(_, schedule)| is_over(schedule));
+                kept.extend(account.resources::<Schedule>().filter_map(|(_, it)| was_kept.take(&it.timer)));
+                let over = account
+                    .resources::<Schedule>()
+                    .filter(|(_, it)| !kept.contains(&it.timer) && is_over(it));
                 let over: Vec<_> = over.take(PAGE).map(|(name, it)| (name.to_owned(), it.clone())).collect();
                 (!over.is_empty()).then_some((account.tenant.id, over))
             };
-            catalog.accounts.values().filter_map(of_account).collect::<Vec<_>>()
+            (catalog.accounts.values().filter_map(of_account).collect::<Vec<_>>(), kept)
         };
-        for (tenant, over) in tokio::task::spawn_blocking(find).await.unwrap_or_default() {
-            if let Err(error) = delete_if_queued(&Caller::for_operator(&control, tenant), over).await {
+        let found;
+        (found, kept) = tokio::task::spawn_blocking(find).await.unwrap_or_default();
+        for (tenant, over) in found {
+            if let Err(error) =
+                delete_if_queued(&Caller::for_operator(&control, tenant), over, &mut kept).await
+            {
                 tracing::warn!(%tenant, "can't delete completed schedules: {}", error.message);
             }
         }
     }
 }
 
-async fn delete_if_queued(caller: &Caller, mut over: Vec<(String, Schedule)>) -> Result<()> {
+/// A schedule whose last tick was dropped stays, to show that. Its timer is added to `kept`.
+async fn delete_if_queued(
+    caller: &Caller,
+    mut over: Vec<(String, Schedule)>,
+    kept: &mut HashSet<model::Timer>,
+) -> Result<()> {
     let keys = over.iter().map(|(name, _)| [Schedule::PREFIX, name].concat()).collect();
     let mut statuses = statuses(caller, keys).await.unwrap_or_default().into_iter();
     over.retain(|(_, schedule)| {
         let status = statuses.next().unwrap_or_default();
-        (status.timer_revision, status.pending_unix_ms) == (Some(schedule.timer.revision), None)
+        let has_ended =
+            (status.timer_revision, status.pending_unix_ms) == (Some(schedule.timer.revision), None);
+        kept.extend((has_ended && status.is_failing).then(|| schedule.timer.clone()));
+        has_ended && !status.is_failing
     });
     let edit = |account: &mut Account| {
         for (name, schedule) in &over {

@@ -21,11 +21,12 @@ pub fn timer(caller: &Caller, old: Option<&Timer>, timing: &Timing) -> Result<Ti
     if let Some(old) = old.filter(|old| old.timing == *timing) {
         return Ok(old.clone());
     }
-    let now = caller.control.store_clock.now_at_least();
+    let now = caller.control.store_clock.now();
     let mut timer = Timer {
         id: old.map_or_else(rand::random, |old| old.id),
         timing: timing.clone(),
         since_unix_ms: now,
+        earlier_tick_unix_ms: old.and_then(|old| last_tick(old, now)),
         ..Timer::default()
     };
     if old.is_none() && calendar(&timer)?.is_one_time() {
@@ -34,9 +35,14 @@ pub fn timer(caller: &Caller, old: Option<&Timer>, timing: &Timing) -> Result<Ti
     check_runs(&timer).map(|()| timer)
 }
 
+/// Up to that time, by this timing or an earlier one.
+pub fn last_tick(timer: &Timer, until: u64) -> Option<u64> {
+    Calendar::new(timer).ok()?.last_until(until).or(timer.earlier_tick_unix_ms.filter(|time| *time <= until))
+}
+
 pub fn check_runs(timer: &Timer) -> Result<()> {
     if calendar(timer)?.next_after(0).is_none() && !timer.timing.is_disabled {
-        let cause = "every time that it names is past, does not exist, or is after its end date";
+        let cause = "every time that it names is past, does not exist, or is after its end date or 2199";
         return Err(invalid(format!("The schedule '{}' would never run: {cause}.", timer.timing.expression)));
     }
     Ok(())

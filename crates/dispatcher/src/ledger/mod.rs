@@ -10,12 +10,13 @@ mod retired;
 mod tests;
 mod view;
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Instant;
 
 use event_log::{BatchId, Depth, Progress, Record, Slot};
-use model::{Event, FunctionId, RequestId, Target, TenantId, TickCheckpoint};
+use model::{Event, FunctionId, LaggingTenants, RequestId, Target, TenantId, TickCheckpoint};
 use retired::Retired;
 use view::REPAIR_AFTER;
 pub use view::View;
@@ -31,7 +32,7 @@ pub struct Ledger {
     weight: u64,
     pub records: RecordQuota,
     retired: Retired,
-    ticked: Option<TickCheckpoint>,
+    ticked: Option<(TickCheckpoint, LaggingTenants)>,
     /// Notes about a batch that no replica has shown us yet. `None` says that the event has finished.
     early: HashMap<BatchId, Vec<(Slot, Option<Progress>)>>,
     /// By server, while it is connected.
@@ -116,7 +117,8 @@ impl Ledger {
             }
             Record::Progressed(slot, progress) => self.read_note(server, *slot, Some(progress)),
             Record::Finished(slot) => self.read_note(server, *slot, None),
-            Record::Ticked(checkpoint) => self.ticked = self.ticked.max(Some(*checkpoint)),
+            Record::Ticked(checkpoint) => _ = self.advance_ticks(*checkpoint, LaggingTenants::new()),
+            Record::TickedExcept(checkpoint, lagging) => _ = self.advance_ticks(*checkpoint, lagging.clone()),
             Record::Retired(writer, numbers) => {
                 let first_of = |number| Slot { batch: BatchId { writer: *writer, number }, index: 0 };
                 if self.retired.extend(*writer, numbers.clone()) {
@@ -292,21 +294,34 @@ impl Ledger {
 
     /// What must be written again before a trim, which may take the last copy of it.
     pub fn summary(&self) -> Vec<Record> {
-        self.retired.records().into_iter().chain(self.ticked.map(Record::Ticked)).collect()
+        self.retired.records().into_iter().chain(self.ticked_record()).collect()
     }
 
-    pub fn ticked(&self) -> Option<TickCheckpoint> {
-        self.ticked
+    pub fn ticked(&self) -> Option<(TickCheckpoint, LaggingTenants)> {
+        self.ticked.clone()
     }
 
     /// Returns false, and does nothing, unless it is later than the last.
-    pub fn note_ticked(&mut self, checkpoint: TickCheckpoint) -> bool {
-        let is_later = Some(checkpoint) > self.ticked;
+    pub fn note_ticked(&mut self, checkpoint: TickCheckpoint, lagging: LaggingTenants) -> bool {
+        self.advance_ticks(checkpoint, lagging)
+            && self.ticked_record().map(|record| self.note(record)).is_some()
+    }
+
+    fn advance_ticks(&mut self, checkpoint: TickCheckpoint, lagging: LaggingTenants) -> bool {
+        let is_later = self.ticked.as_ref().is_none_or(|(last, lagged)| {
+            (checkpoint, Reverse(lagging.len()), &lagging) > (*last, Reverse(lagged.len()), lagged)
+        });
         if is_later {
-            self.ticked = Some(checkpoint);
-            self.note(Record::Ticked(checkpoint));
+            self.ticked = Some((checkpoint, lagging));
         }
         is_later
+    }
+
+    fn ticked_record(&self) -> Option<Record> {
+        self.ticked().map(|(checkpoint, lagging)| match lagging.is_empty() {
+            true => Record::Ticked(checkpoint),
+            false => Record::TickedExcept(checkpoint, lagging),
+        })
     }
 
     /// Without progress, it says that the event has finished.

@@ -1,0 +1,160 @@
+"""A tick waits when it can't be queued, and one that is dropped leaves a lasting trace."""
+
+import json
+import threading
+import time
+
+import pytest
+from harness import eventually, refused
+from harness.clocks import restart_with_clock
+from harness.events import arn, deploy, runs, send
+from harness.relay import relay
+from harness.triggers import at, schedule, triggers
+from test_bookings import book, registered
+
+pytestmark = pytest.mark.xdist_group("tick-losses")
+
+
+@pytest.fixture(scope="module")
+def cluster(module_cluster):
+    return module_cluster("--set", "event_backlog_mb=1")
+
+
+@pytest.fixture
+def tenant(cluster):
+    tenant = cluster.new_tenant()
+    deploy(tenant)
+    return tenant
+
+
+def create(tenant, name, expression, target=None, **settings):
+    target = {"Input": json.dumps({"name": name})} | (target or {})
+    tenant.connect("scheduler").create_schedule(
+        **schedule(name, expression, arn(tenant, "mail"), target, **settings)
+    )
+
+
+def names(tenant):
+    return [run["event"]["name"] for run in runs(tenant)]
+
+
+def replace_dispatchers(cluster):
+    for node in cluster.kill_all("dispatcher"):
+        cluster.cli("node", "start", node["name"])
+
+
+def role_without_rights(tenant):
+    trust = {"Effect": "Allow", "Action": "sts:*", "Principal": {"Service": "scheduler.amazonaws.com"}}
+    role = tenant.connect("iam").create_role(
+        RoleName="timer", AssumeRolePolicyDocument=json.dumps({"Statement": trust})
+    )
+    return {"RoleArn": role["Role"]["Arn"]}
+
+
+def allow_invokes(tenant):
+    policy = {"Statement": {"Effect": "Allow", "Action": "lambda:InvokeFunction", "Resource": "*"}}
+    tenant.connect("iam").put_role_policy(
+        RoleName="timer", PolicyName="invoke", PolicyDocument=json.dumps(policy)
+    )
+
+
+def test_a_dropped_tick_is_no_run_and_is_shown_by_later_dispatchers_too(cluster, tenant):
+    role = role_without_rights(tenant)
+    create(tenant, "dropped", at(time.time()), role, ActionAfterCompletion="DELETE")
+    eventually(lambda: (it := triggers(tenant)["dropped"])["last_error"] and not it["next_run_unix_ms"])
+    allow_invokes(tenant)
+
+    for name in "before", "after":
+        create(tenant, name, at(time.time()), role, ActionAfterCompletion="DELETE")
+        eventually(lambda name=name: name not in triggers(tenant))
+
+        shown = triggers(tenant)["dropped"]
+        assert (shown["state"], shown["last_run_unix_ms"]) == ("failing", None)
+        assert "does not allow" in shown["last_error"]
+        replace_dispatchers(cluster)
+
+
+def test_a_tick_outwaits_a_full_backlog_and_a_takeover_meanwhile(cluster, tenant):
+    deploy(tenant, "stopped")
+    tenant.client.put_function_concurrency(FunctionName="stopped", ReservedConcurrentExecutions=0)
+    tenant.client.invoke(FunctionName="stopped", InvocationType="Event", Payload=" " * 900_000 + "{}")
+    create(tenant, "large", at(time.time()), {"Input": " " * 200_000 + '{"name": "large"}'})
+    assert "is waiting" in eventually(lambda: triggers(tenant)["large"]["last_error"])
+    # This moves the shard's checkpoint on.
+    create(tenant, "small", at(time.time() + 4))
+    eventually(lambda: names(tenant) == ["small"])
+    replace_dispatchers(cluster)
+
+    tenant.client.delete_function_concurrency(FunctionName="stopped")
+
+    eventually(lambda: "large" in names(tenant))
+    eventually(lambda: (it := triggers(tenant)["large"])["last_run_unix_ms"] and it["state"] == "completed")
+
+
+def test_a_new_rules_first_tick_waits_for_its_target_and_is_still_shown_after_a_change(tenant):
+    events = tenant.connect("events")
+    events.put_rule(Name="daily", ScheduleExpression="rate(1 day)")
+    eventually(lambda: triggers(tenant)["daily"]["next_run_unix_ms"] > (time.time() + 3600) * 1000)
+    assert not triggers(tenant)["daily"]["last_run_unix_ms"]
+
+    events.put_targets(Rule="daily", Targets=[{"Id": "1", "Arn": arn(tenant, "mail")}])
+
+    eventually(lambda: runs(tenant))
+    last_run = eventually(lambda: triggers(tenant)["daily"]["last_run_unix_ms"])
+    events.put_rule(Name="daily", ScheduleExpression="cron(0 0 1 1 ? 2199)")
+    eventually(lambda: triggers(tenant)["daily"]["last_run_unix_ms"] == last_run)
+
+
+def test_a_dispatcher_that_has_missed_a_change_drops_no_tick_by_what_was_before(cluster, tenant):
+    is_connected, other, role = threading.Event(), cluster.new_tenant(), role_without_rights(tenant)
+    is_connected.set()
+    deploy(other)
+    for node in cluster.nodes("dispatcher"):
+        relay(cluster, node["name"], "etcd", lambda *_: None, before_receiving=lambda *_: is_connected.wait())
+    due = time.time() + 6
+    create(tenant, "allowed", at(due), role)
+    create(other, "unchanged", at(due + 1))
+    create(other, "heard", at(time.time()))
+    eventually(lambda: "heard" in names(other))
+
+    is_connected.clear()
+    try:
+        allow_invokes(tenant)
+        if time.time() > due - 1:
+            pytest.skip("the machine is too slow to make the change before the tick is due")
+        eventually(lambda: "unchanged" in names(other))
+    finally:
+        is_connected.set()
+
+    eventually(lambda: "allowed" in names(tenant))
+
+
+def test_a_successor_with_a_fast_clock_retries_no_event_early(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1, "--set", "event_retry_ms=50000")
+    tenant = cluster.new_tenant()
+    deploy(tenant)
+    sent_at = time.monotonic()
+    send(tenant, {"name": "failing", "fail": True})
+    eventually(lambda: names(tenant) == ["failing"])
+
+    cluster.cli("node", "stop", "dispatcher-1")
+    restart_with_clock(cluster, "dispatcher-0", 58)
+    for name in "later", "last":
+        send(tenant, {"name": name})
+        eventually(lambda name=name: name in names(tenant))
+
+    assert names(tenant).count("failing") == 1 or time.monotonic() > sent_at + 50
+
+
+def test_a_control_node_that_starts_while_two_stores_are_down_is_not_a_minute_slow(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    tenant = cluster.new_tenant()
+    scaling = registered(tenant)
+    for name in "nats-0", "nats-1":
+        cluster.cli("node", "stop", name)
+    for node in cluster.kill_all("control"):
+        cluster.cli("node", "start", node["name"])
+    eventually(lambda: tenant.http("GET", "/2015-03-31/functions").status == 200)
+
+    with refused(400, "ValidationException", "would never run"):
+        book(scaling, "past", at(time.time() - 5), 0)
