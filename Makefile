@@ -30,10 +30,11 @@ dist: build ## Make one archive for machines that have no compiler
 	@scripts/dist
 
 # Each of the first goals leaves most cores idle for minutes. Debian's packages come before, as apt takes a lock.
+# A stage that fails keeps no later one from running.
 test: ## Install what the tests need, and run them all
 	@scripts/need --install python3 venv node npm mvn $$(cat tests/programs.txt)
-	@$(MAKE) --no-print-directory --jobs 8 --output-sync build test-proofs lint test-binaries test-servers
-	@$(MAKE) --no-print-directory test-rust test-cluster
+	@$(MAKE) --no-print-directory --keep-going --jobs 8 --output-sync build test-proofs lint test-binaries test-servers; \
+		first=$$?; $(MAKE) --no-print-directory --keep-going test-rust test-cluster && exit $$first
 
 lint: lint-scripts $(VENV)/installed ## Check formatting and types, and run the linters
 	@scripts/need cargo cc rustfmt clippy

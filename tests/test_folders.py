@@ -172,7 +172,9 @@ def test_up_drops_only_workers_that_have_left_their_rosters(own_cluster):
     assert len(cluster.nodes("worker")) == 1 and tenant.invoke().result
 
 
-@pytest.mark.parametrize("release", ["95a3f4f", "7415300", "7454c13", "e917dc1", "e917dc1-crashed"])
+@pytest.mark.parametrize(
+    "release", ["95a3f4f", "7415300", "7454c13", "e917dc1", "e917dc1-crashed", "50562826", "4340c6d8"]
+)
 def test_a_folder_of_an_earlier_release_opens_with_all_its_data(folder, release):
     skip_unless(os.geteuid() == 0, "its ports are fixed, so it needs a network of its own")
     run("tar", "-xf", ROOT / f"tests/folders/{release}.tar.xz", "-C", folder.dir)

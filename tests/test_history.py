@@ -65,6 +65,8 @@ def until_more_is_counted(tenant):
 
 
 def usage(tenant, *flags):
+    """The command's own default is this month, which may end during a test."""
+    flags = flags or ("--since", "1d")
     lines = map(json.loads, tenant.cluster.cli("usage", "--json", *flags).stdout.splitlines())
     return next(line for line in lines if line["tenant"] == tenant.name)
 
