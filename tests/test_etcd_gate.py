@@ -283,3 +283,33 @@ def test_etcd_hangs_up_on_a_client_that_has_frozen(cluster):
         with suppress(ConnectionError):
             while client.recv(4096):
                 pass
+
+
+def test_a_node_notices_that_etcd_was_set_back_though_it_has_since_passed_the_nodes_revision(
+    own_cluster, tmp_path
+):
+    cluster = own_cluster(*SMALL)
+    cluster.down()
+    for member in MEMBERS:
+        shutil.copytree(etcd.disk(cluster, member), tmp_path / member)
+    cluster.up()
+    cluster.new_tenant().deploy()
+    witness = cluster.node("dispatcher-0")
+    revision = cluster.operator.http("GET", "/lanternfish/v1/status").json()["revision"]
+    eventually(lambda: cluster.metric("dispatcher", "lanternfish_catalog_revision") >= revision)
+    cluster.signal(witness, signal.SIGSTOP)
+
+    others = cluster.kill_all("control", "placement", "frontend")
+    etcd.kill(cluster, *MEMBERS)
+    for member in MEMBERS:
+        shutil.rmtree(etcd.disk(cluster, member))
+        shutil.move(tmp_path / member, etcd.disk(cluster, member))
+    until_all_serve(cluster)
+    for node in others:
+        cluster.cli("node", "start", node["name"])
+    eventually(lambda: cluster.cli("tenant", "list", check=False).returncode == 0)
+    while cluster.operator.http("GET", "/lanternfish/v1/status").json()["revision"] < revision + 20:
+        cluster.new_tenant()
+    cluster.signal(witness, signal.SIGCONT)
+
+    eventually(lambda: "restored or set back" in etcd.log(cluster, "dispatcher-0"))

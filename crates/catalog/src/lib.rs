@@ -5,6 +5,7 @@ mod compression;
 pub mod etcd;
 mod etcd_space;
 mod flagged;
+mod history;
 mod images;
 pub mod layout;
 mod log_heads;

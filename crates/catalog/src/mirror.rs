@@ -13,7 +13,8 @@ use model::{Catalog, Function, InvokeError, NodeConfig, PartitionId, Revision, T
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 
-use crate::etcd::{Etcd, STALL, Superseded, contents, report_disagreement};
+use crate::etcd::{Etcd, STALL, Superseded, report_disagreement};
+use crate::history::{Tip, Transaction};
 use crate::layout::Key;
 use crate::versions::{Detail, Group};
 use crate::{images, layout, saved_catalog, versions};
@@ -30,7 +31,7 @@ const MAX_WAITING: usize = 4096;
 /// Each snapshot is etcd as it was at one revision, and later than the one before. While etcd is
 /// down, the last one stays. A thread of its own does the work, and ends with the last clone.
 ///
-/// It ends the process if etcd turns out to have been restored, since revisions then begin again.
+/// It ends the process if etcd turns out to have been restored or set back, since revisions then begin again.
 #[derive(Clone)]
 pub struct Mirror {
     catalog: watch::Receiver<Arc<Catalog>>,
@@ -78,8 +79,14 @@ impl Mirror {
                 etcd.incarnation = shared_incarnation;
                 let unconfirmed = RefCell::new(vec![VecDeque::new(); etcd.size()]);
                 let detail = Detail::of(config.node.role);
-                let follower =
-                    Follower { etcd, detail, publisher, newest: watch::Sender::default(), unconfirmed };
+                let follower = Follower {
+                    etcd,
+                    detail,
+                    publisher,
+                    newest: watch::Sender::default(),
+                    unconfirmed,
+                    tip: RefCell::default(),
+                };
                 let mut has_resumed = false;
                 let resume = async {
                     if let Ok(saved) = resumed.await
@@ -196,20 +203,7 @@ struct Follower {
     newest: watch::Sender<Revision>,
     /// For each member, the transactions that it has sent and that the catalog lacks, oldest first.
     unconfirmed: RefCell<Vec<VecDeque<Transaction>>>,
-}
-
-#[derive(Clone)]
-struct Transaction {
-    revision: Revision,
-    events: Vec<Event>,
-}
-
-impl PartialEq for Transaction {
-    fn eq(&self, other: &Self) -> bool {
-        let [ours, theirs] = [self, other]
-            .map(|it| it.events.iter().map(|event| (event.event_type(), event.kv().map(contents))));
-        ours.eq(theirs)
-    }
+    tip: RefCell<Tip>,
 }
 
 impl Follower {
@@ -224,8 +218,7 @@ impl Follower {
             let ours = self.revision();
             let newest = self.etcd.revision().await;
             if newest.as_ref().map_or_else(|error| error.is::<Superseded>(), |newest| *newest < ours) {
-                tracing::error!("{Superseded}");
-                std::process::exit(1);
+                exit_superseded();
             }
             reach.send_replace(newest.is_ok());
             metrics::gauge!("lanternfish_etcd_reachable").set(u8::from(newest.is_ok()));
@@ -268,14 +261,14 @@ impl Follower {
         }
     }
 
-    /// Returns when the member no longer has the transaction that the catalog needs next.
+    /// Returns when the member no longer has the last transaction that the catalog has.
     async fn watch_until_compacted(&self, member: usize) {
         let mut has_complained = false;
         loop {
             let watched = self.watch(member, &mut has_complained).await;
             self.unconfirmed.borrow_mut()[member].clear();
             match watched {
-                Ok(oldest) if oldest.0 > self.revision().0 + 1 => return,
+                Ok(oldest) if oldest > self.revision() => return,
                 Ok(_) => {}
                 Err(error) => {
                     if !std::mem::replace(&mut has_complained, true) {
@@ -292,7 +285,7 @@ impl Follower {
     /// After a compaction it returns the oldest revision that the member still has.
     async fn watch(&self, member: usize, has_complained: &mut bool) -> Result<Revision> {
         let mut sent = self.revision();
-        let options = WatchOptions::new().with_all_keys().with_start_revision(sent.0 + 1);
+        let options = WatchOptions::new().with_all_keys().with_start_revision(sent.0);
         let mut client = self.etcd.watcher(member);
         let mut stream = timeout(STALL, client.watch("", Some(options))).await??;
         loop {
@@ -310,6 +303,9 @@ impl Follower {
             for events in response.events().chunk_by(|one, next| revision_of(one) == revision_of(next)) {
                 sent = revision_of(&events[0]);
                 let transaction = Transaction { revision: sent, events: events.to_vec() };
+                if sent == self.revision() && self.tip.borrow_mut().is_replaced_by(member, &transaction) {
+                    exit_superseded();
+                }
                 self.unconfirmed.borrow_mut()[member].push_back(transaction);
             }
             self.apply_confirmed()?;
@@ -357,6 +353,7 @@ impl Follower {
                 }
             }
             catalog = changed;
+            self.tip.replace(Tip::at(Transaction::clone(next)));
             anyhow::Ok(true)
         };
         let outcome = loop {
@@ -401,4 +398,9 @@ impl Follower {
     fn revision(&self) -> Revision {
         self.publisher.borrow().revision
     }
+}
+
+fn exit_superseded() -> ! {
+    tracing::error!("{Superseded}");
+    std::process::exit(1)
 }
