@@ -35,7 +35,7 @@ def test_a_paused_zones_run_is_dead_before_its_slot_is_given_away(own_cluster):
     zone, worker = nodes_in(cluster, "zone-2"), cluster.node("worker-2")
 
     with ThreadPoolExecutor() as pool:
-        cluster.cli("worker", "drain", "worker-0", "worker-1")
+        cluster.cli("worker", "drain", "--force", "worker-0", "worker-1")
         stranded = begin_run(pool, tenant, 600_000)
         cluster.cli("worker", "resume", "worker-0", "worker-1")
         cluster.cli("partition", "hand-over", 0, "--to", "placement-2")
@@ -67,7 +67,7 @@ def test_retiring_a_zone_that_is_only_paused_exceeds_no_limit(machines):
     tenant.deploy(Timeout=900)
 
     with ThreadPoolExecutor() as pool:
-        machines.cli("worker", "drain", "worker-0", "worker-1")
+        machines.cli("worker", "drain", "--force", "worker-0", "worker-1")
         begin_run(pool, tenant, 60_000)
         machines.cli("worker", "resume", "worker-0", "worker-1")
         worker = paused.node("worker-2")

@@ -14,9 +14,10 @@ class Machines(Cluster):
         self.network = f"127.{random.randrange(1, 255)}.{random.randrange(256)}"
         self.addresses = {}
         self.zones = {}
+        self.partitions = 2
 
     def configure(self, **nodes_by_machine):
-        text = 'region = "eu-west-1"\npartitions = 2\n'
+        text = f'region = "eu-west-1"\npartitions = {self.partitions}\n'
         for name, nodes in nodes_by_machine.items():
             address = self.addresses.setdefault(name, f"{self.network}.{len(self.addresses) + 1}")
             text += (

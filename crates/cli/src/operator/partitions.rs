@@ -65,23 +65,12 @@ impl PartitionCommand {
 async fn take_hosts(dir: &Path, partition: PartitionId, hosts: &[HostId]) -> Result<()> {
     let (status, operator) = (Status::gather(dir).await?.complete()?, Api::operator(dir)?);
     for id in hosts {
-        let host = status.hosts.iter().find(|host| host.id == *id);
-        let from = host.with_context(|| format!("the cluster has no host {id}"))?.partition;
-        // Control checks each move too, but by then the others would have been ordered.
-        let stays = |host: &HostRow| {
-            host.partition == from
-                && host.moving_to.is_none()
-                && host.order.is_none()
-                && !hosts.contains(&host.id)
-        };
-        ensure!(
-            from == partition || status.hosts.iter().any(stays),
-            "partition {from} would have no host that serves"
-        );
+        ensure!(status.hosts.iter().any(|host| host.id == *id), "the cluster has no host {id}");
     }
-    for id in hosts {
-        let path = format!("/lanternfish/v1/hosts/{id}/partition");
-        let () = operator.call(Method::PUT, &path, &json!({ "partition": partition })).await?;
+    if !hosts.is_empty() {
+        let movers = json!({ "hosts": hosts, "zones": status.zones_of_hosts() });
+        let path = format!("/lanternfish/v1/partitions/{partition}/hosts");
+        let () = operator.call(Method::PUT, &path, &movers).await?;
     }
     // One that is drained or down joins the roster only when it serves again.
     let served = |id| status.hosts.iter().any(|host| host.id == id && host.is_serving());

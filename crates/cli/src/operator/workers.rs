@@ -24,7 +24,13 @@ const MISSED_WITHIN: Duration = Duration::from_secs(5);
 #[derive(Subcommand)]
 pub enum WorkerCommand {
     /// Give workers no more invokes, and wait until their runs have ended
-    Drain(Workers),
+    Drain {
+        #[command(flatten)]
+        workers: Workers,
+        /// Even if that leaves tenants without a host, or with most of their hosts in one zone
+        #[arg(long)]
+        force: bool,
+    },
     /// Let drained or retired workers serve again
     Resume(Workers),
     /// Free dead workers' slots at once. If one is only paused or cut off, limits can be exceeded for 25 s
@@ -42,8 +48,9 @@ pub struct Workers {
 
 impl WorkerCommand {
     pub async fn run(self) -> Result<()> {
+        let force = matches!(self, Self::Drain { force: true, .. });
         let (Workers { names, folder: Folder { dir } }, order) = match self {
-            Self::Drain(workers) => (workers, Some(HostOrder::Drain)),
+            Self::Drain { workers, .. } => (workers, Some(HostOrder::Drain)),
             Self::Resume(workers) => (workers, None),
             Self::Retire(workers) => (workers, Some(HostOrder::Retire)),
         };
@@ -52,7 +59,7 @@ impl WorkerCommand {
             Some(HostOrder::Retire) => once_missed(&dir, &workers).await?,
             _ => Status::gather(&dir).await?.complete()?,
         };
-        give_order(&dir, &status, workers, order).await
+        give_order(&dir, &status, workers, order, force).await
     }
 }
 
@@ -79,6 +86,7 @@ pub async fn give_order(
     status: &Status,
     mut workers: BTreeSet<&String>,
     order: Option<HostOrder>,
+    force: bool,
 ) -> Result<()> {
     let mut not_started = Vec::new();
     for &name in &workers {
@@ -86,7 +94,7 @@ pub async fn give_order(
         not_started.extend((order.is_none() && !answers(status, name)).then_some(name));
     }
 
-    send_order(dir, status.hosts.iter().filter(|it| workers.contains(&it.worker)), order).await?;
+    send_order(dir, status, |host| workers.contains(&host.worker), order, force).await?;
     for name in not_started {
         say!("{name} will serve once it is started.");
         workers.remove(name);
@@ -108,17 +116,21 @@ fn check_order(status: &Status, name: &str, order: Option<HostOrder>) -> Result<
     ensure!(hosts.peek().is_some(), "the cluster has no worker named {name}");
     let is_heard = |host: &HostRow| matches!(host.condition, Some(Condition::Serving | Condition::Shunned));
     let has_process = status.nodes.iter().any(|node| node.name == name && node.pid.is_some());
-    let runs = answers(status, name) || has_process || hosts.any(is_heard);
+    // One that has left the cluster file may be out of the operator's hands, and never finish a drain.
+    let runs = answers(status, name) || has_process || status.has_node(name) && hosts.any(is_heard);
     ensure!(!runs || order != Some(HostOrder::Retire), "{name} is still running; drain it instead");
     Ok(())
 }
 
 pub async fn send_order(
     dir: &Path,
-    hosts: impl Iterator<Item = &HostRow>,
+    status: &Status,
+    is_meant: impl Fn(&&HostRow) -> bool,
     order: Option<HostOrder>,
+    force: bool,
 ) -> Result<()> {
-    let body = json!({ "hosts": Vec::from_iter(hosts.map(|host| host.id)), "order": order });
+    let hosts = Vec::from_iter(status.hosts.iter().filter(is_meant).map(|host| host.id));
+    let body = json!({ "hosts": hosts, "order": order, "zones": status.zones_of_hosts(), "force": force });
     Api::operator(dir)?.call(Method::PUT, "/lanternfish/v1/hosts", &body).await
 }
 

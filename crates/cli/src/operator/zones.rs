@@ -65,14 +65,6 @@ impl ZoneCommand {
             };
             let mut owners: Vec<_> = status.partitions.iter().filter_map(|row| row.owner.as_ref()).collect();
             for row in &status.partitions {
-                let stays = |host: &HostRow| {
-                    host.partition == row.id && host.is_serving() && !workers.contains(&host.worker)
-                };
-                ensure!(
-                    status.hosts.iter().any(stays),
-                    "partition {} would have no host that serves",
-                    row.id
-                );
                 if inside(Role::Placement).any(|node| row.owner.as_ref() == Some(node)) {
                     let owned = |node: &&NodeRow| owners.iter().filter(|owner| ***owner == node.name).count();
                     let heir = status.nodes.iter().filter(is_heir).min_by_key(owned);
@@ -85,9 +77,9 @@ impl ZoneCommand {
         if order == Some(HostOrder::Retire) {
             let status = once_missed(&dir, &workers).await?;
             until_fenced(&dir, &status, &workers).await?;
-            give_order(&dir, &status, workers, order).await?;
+            give_order(&dir, &status, workers, order, false).await?;
         } else {
-            give_order(&dir, &status, workers, order).await?;
+            give_order(&dir, &status, workers, order, false).await?;
         }
         for (partition, heir) in hand_overs {
             hand_over(&dir, partition, Some(heir), false).await?;
@@ -101,7 +93,7 @@ impl ZoneCommand {
 /// drained first, which takes them off the roster only when they can have no runs.
 async fn until_fenced(dir: &Path, status: &Status, workers: &BTreeSet<&String>) -> Result<()> {
     let is_ours = |host: &&HostRow| workers.contains(&host.worker) && host.order != Some(HostOrder::Retire);
-    send_order(dir, status.hosts.iter().filter(is_ours), Some(HostOrder::Drain)).await?;
+    send_order(dir, status, is_ours, Some(HostOrder::Drain), true).await?;
     let began = Instant::now();
     let pending = |status: &Status| {
         let has_owner =

@@ -13,6 +13,10 @@ use crate::names::{plain_name, role_and_number};
 /// The hosts of `worker-3` are 3000, 3001 and so on, whichever other workers come and go.
 const HOST_IDS_PER_WORKER: u16 = 1000;
 
+pub fn worker_of(host: HostId) -> String {
+    format!("{}-{}", Role::Worker, host.0 / u32::from(HOST_IDS_PER_WORKER))
+}
+
 /// A node that stays on its machine keeps the ports that it had in `previous`.
 pub fn lay_out(file: &ClusterFile, previous: Option<&Topology>, ports: Ports) -> Result<Topology> {
     let old_nodes = previous.map_or(&[][..], |topology| &topology.nodes);

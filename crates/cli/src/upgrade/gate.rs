@@ -105,6 +105,7 @@ fn check_serving(status: &Status, besides: Option<&str>, purpose: Purpose) -> Re
     if let Some(error) = &status.error {
         bail!("{error}");
     }
+    check_removed_workers_have_left(status)?;
     for partition in &status.partitions {
         ensure!(partition.serving, "no owner serves partition {}", partition.id);
     }
@@ -112,6 +113,17 @@ fn check_serving(status: &Status, besides: Option<&str>, purpose: Purpose) -> Re
         let is_excused = purpose == Purpose::NewAuthority && host.condition == Some(Condition::Shunned);
         ensure!(host.is_serving() || is_excused, "host {} of {} does not serve", host.id, host.worker);
     }
+    Ok(())
+}
+
+/// Restarted nodes would not know such a worker or accept it, and a partition needs half of its roster to get an owner.
+pub fn check_removed_workers_have_left(status: &Status) -> Result<()> {
+    let names = Vec::from_iter(status.removed_workers()).join(" ");
+    ensure!(
+        names.is_empty(),
+        "hosts that have left the cluster file are still on a roster. First run `lanternfish worker drain {names}`, or \
+         `worker retire` for a machine that is dead or can't be trusted"
+    );
     Ok(())
 }
 

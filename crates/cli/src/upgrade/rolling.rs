@@ -57,10 +57,16 @@ impl Rollout {
              an upgrade (see CHANGELOG.md)",
         )?;
         Release::current().check_can_join(cluster_version).map_err(anyhow::Error::msg)?;
-        if !self.allow_downtime
-            && let Some(reason) = lacks_redundancy(&Status::gather(&self.folder.dir).await?)
-        {
+        let status = Status::gather(&self.folder.dir).await?;
+        gate::check_removed_workers_have_left(&status)?;
+        if let Some(reason) = lacks_redundancy(&status).filter(|_| !self.allow_downtime) {
             bail!("invokes would fail, because {reason}. Add another, or give --allow-downtime");
+        }
+        if let Some(name) = status.removed_placement_node().filter(|_| !self.allow_downtime) {
+            bail!(
+                "invokes could fail, because {name} has left the cluster file and can still own a partition. Stop it, \
+                 or give --allow-downtime"
+            );
         }
         Ok(cluster_version)
     }

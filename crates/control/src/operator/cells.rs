@@ -10,7 +10,8 @@ use model::{Catalog, HostId, HostOrder, PartitionId, PartitionRecord, PlacementI
 use protocol::Condition;
 use serde::Deserialize;
 
-use super::{Destination, existing, has_host, hosts};
+use super::layout::{LayoutCheck, Zones};
+use super::{Destination, existing};
 use crate::caller::Operator;
 use crate::error::{Error, Result};
 use crate::liveness::check_client_is_waiting;
@@ -28,6 +29,7 @@ pub fn routes() -> Routes {
         .route("/lanternfish/v1/hosts", put(order_hosts))
         .route("/lanternfish/v1/hosts/{host}/partition", put(move_host))
         .route("/lanternfish/v1/partitions/{partition}", put(hand_over))
+        .route("/lanternfish/v1/partitions/{partition}/hosts", put(take_hosts))
 }
 
 #[derive(Deserialize)]
@@ -35,55 +37,71 @@ struct Order {
     hosts: BTreeSet<HostId>,
     /// `None` lets them serve again.
     order: Option<HostOrder>,
+    #[serde(default)]
+    zones: Zones,
+    /// Even if a partition is left without a host, or could not then lose a zone.
+    #[serde(default)]
+    force: bool,
 }
 
-/// A call that fails may have been carried out in part, and can be repeated.
 async fn order_hosts(
     Operator(control): Operator,
-    Body(Order { hosts, order }): Body<Order>,
+    Body(Order { hosts, order, zones, force }): Body<Order>,
 ) -> Result<StatusCode> {
-    for (written, hosts) in Vec::from_iter(hosts).chunks(HOSTS_PER_WRITE).enumerate() {
-        let plan = |_: &Catalog, change: &mut Change| {
-            hosts.iter().for_each(|&host| change.set_host_order(host, order));
-            Ok(())
-        };
-        let in_part = Error::unavailable("Only some of the hosts have the order; give it again");
-        record(&control, plan).await.map_err(|error| if written > 0 { in_part } else { error })?;
-    }
-    Ok(StatusCode::NO_CONTENT)
+    // Only dead hosts are retired, which mends a layout, as resuming does.
+    let layout = match order {
+        Some(HostOrder::Drain) if !force => Some(LayoutCheck::new(&control, zones).await),
+        _ => None,
+    };
+    let check = |catalog: &Catalog| layout.as_ref().map_or(Ok(()), |it| it.check_drain(catalog, &hosts));
+    record(&control, &hosts, check, |change, host| change.set_host_order(host, order)).await
+}
+
+#[derive(Deserialize)]
+struct Movers {
+    hosts: BTreeSet<HostId>,
+    #[serde(default)]
+    zones: Zones,
+}
+
+async fn take_hosts(
+    Operator(control): Operator,
+    Path(partition): Path<PartitionId>,
+    Body(Movers { hosts, zones }): Body<Movers>,
+) -> Result<StatusCode> {
+    existing(&control, partition)?;
+    let layout = LayoutCheck::new(&control, zones).await;
+    let check = |catalog: &Catalog| layout.check_move(catalog, &hosts, partition);
+    record(&control, &hosts, check, |change, host| change.move_host(host, partition)).await
 }
 
 async fn move_host(
-    Operator(control): Operator,
+    operator: Operator,
     Path(host): Path<HostId>,
     Body(Destination { partition }): Body<Destination>,
 ) -> Result<StatusCode> {
-    existing(&control, partition)?;
-    let plan = |catalog: &Catalog, change: &mut Change| {
-        // Only a host's complaint gets a partition an owner.
-        if let Some(&from) = hosts(&control, catalog).get(&host)
-            && from != partition
-            && !has_host(&control, catalog, from, Some(host))
-        {
-            return Err(Error::conflict(format!("Partition {from} would have no host that serves")));
-        }
-        change.move_host(host, partition);
-        Ok(())
-    };
-    record(&control, plan).await
+    take_hosts(operator, Path(partition), Body(Movers { hosts: [host].into(), zones: Zones::new() })).await
 }
 
 /// Only writes an order down. The owners carry it out when they see it, which the status then shows.
+///
+/// A call that fails may have been carried out in part, and can be repeated.
 async fn record(
     control: &Control,
-    order: impl Fn(&Catalog, &mut Change) -> Result<()>,
+    hosts: &BTreeSet<HostId>,
+    check: impl Fn(&Catalog) -> Result<()>,
+    order: impl Fn(&mut Change, HostId),
 ) -> Result<StatusCode> {
-    let plan = |catalog: &Catalog| {
-        let mut change = Change::operator(catalog.revision);
-        order(catalog, &mut change)?;
-        Ok((change, ()))
-    };
-    control.transact(plan).await?;
+    for (written, hosts) in Vec::from_iter(hosts).chunks(HOSTS_PER_WRITE).enumerate() {
+        let plan = |catalog: &Catalog| {
+            check(catalog)?;
+            let mut change = Change::operator(catalog.revision);
+            hosts.iter().for_each(|&&host| order(&mut change, host));
+            Ok((change, ()))
+        };
+        let in_part = Error::unavailable("Only some of the hosts have the order; give it again");
+        control.transact(plan).await.map_err(|error| if written > 0 { in_part } else { error })?;
+    }
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -4,13 +4,12 @@ mod cells;
 mod cluster_version;
 mod deletion;
 mod domains;
+mod layout;
 mod status;
 mod tenants;
 
-use std::collections::BTreeMap;
-
 use axum::routing::{get, put};
-use model::{Catalog, HostId, PartitionId};
+use model::{Catalog, PartitionId};
 use serde::Deserialize;
 
 pub use self::tenants::tenant_named;
@@ -37,18 +36,9 @@ fn existing(control: &Control, partition: PartitionId) -> Result<PartitionId> {
     in_range("partition", partition.0, 0..=control.topology.partitions - 1).map(PartitionId)
 }
 
-/// The partition that each host is in, or is moving to. Rosters also name the workers that are newer than this node.
-fn hosts(control: &Control, catalog: &Catalog) -> BTreeMap<HostId, PartitionId> {
-    let configured =
-        control.topology.nodes.iter().flat_map(|node| &node.hosts).map(|it| (it.id, it.partition));
-    let rosters =
-        catalog.cells.iter().flat_map(|(&id, it)| it.cell.roster.iter().map(move |&host| (host, id)));
-    let moved = |(host, partition)| (host, *catalog.host_moves.get(&host).unwrap_or(&partition));
-    configured.chain(rosters).map(moved).collect()
-}
-
-/// Whether the partition has a host, other than this one, that has not been drained or retired.
-fn has_host(control: &Control, catalog: &Catalog, partition: PartitionId, besides: Option<HostId>) -> bool {
-    let stays = |host| Some(host) != besides && !catalog.host_orders.contains_key(&host);
-    hosts(control, catalog).into_iter().any(|(host, home)| home == partition && stays(host))
+/// Those that can take a tenant. Until any host has joined, that is all in which the cluster file has one.
+fn partitions_with_hosts(control: &Control, catalog: &Catalog) -> Vec<PartitionId> {
+    let is_new = catalog.host_orders.is_empty() && catalog.cells.values().all(|it| it.cell.roster.is_empty());
+    let layout = layout::Layout::of(catalog);
+    (0..control.topology.partitions).map(PartitionId).filter(|&it| is_new || layout.serves(it)).collect()
 }

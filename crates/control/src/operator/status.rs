@@ -26,10 +26,15 @@ pub async fn read(Operator(control): Operator) -> Json<Value> {
         "tenants": catalog.tenants().count(),
         "partitions": partitions.collect::<Vec<_>>(),
         "workers": topology.with_role(Role::Worker).map(worker).collect::<BTreeMap<_, Vec<_>>>(),
+        "placement_nodes": claims.iter().filter_map(|(id, _)| placement_name(topology, *id)).collect::<Vec<_>>(),
         "moving_tenants": moving.collect::<Vec<_>>(),
         "host_moves": catalog.host_moves.iter().collect::<BTreeMap<_, _>>(),
         "host_orders": catalog.host_orders.iter().collect::<BTreeMap<_, _>>(),
     }))
+}
+
+fn placement_name(topology: &Topology, id: PlacementId) -> Option<&String> {
+    topology.with_role(Role::Placement).nth(id.0.into()).map(|node| &node.name)
 }
 
 fn describe(
@@ -46,14 +51,14 @@ fn describe(
         .filter(|(_, claim)| claim.partition == partition && claim.epoch >= stored.epoch)
         .max_by_key(|(_, claim)| claim.epoch);
     let (owner, epoch) = live.map_or((stored.owner, stored.epoch), |(node, claim)| (node, claim.epoch));
-    let owner = topology.with_role(Role::Placement).nth(owner.0.into()).filter(|_| epoch > Epoch(0));
+    let owner = placement_name(topology, owner).filter(|_| epoch > Epoch(0));
     let named = |(tenant, runs): &(TenantId, u32)| {
         Some(json!({ "tenant": catalog.accounts.get(tenant)?.tenant.name, "running": runs }))
     };
     json!({
         "id": partition,
         "epoch": epoch,
-        "owner": owner.map(|node| &node.name),
+        "owner": owner,
         "roster": stored.roster,
         "busiest": live.map_or(Vec::new(), |(_, claim)| claim.busiest.iter().filter_map(named).collect()),
         "live": live.map(|(_, claim)| claim),

@@ -14,7 +14,7 @@ use model::{
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::{Destination, deletion, existing, has_host};
+use super::{Destination, deletion, existing, partitions_with_hosts};
 use crate::caller::{Caller, Operator};
 use crate::error::{Error, Result};
 use crate::request::{Body, Path, in_range, plain_name};
@@ -44,8 +44,11 @@ async fn create(
         Some(chosen) => vec![existing(&control, chosen)?],
         None => (0..control.topology.partitions).map(PartitionId).collect(),
     };
-    let catalog = control.mirror.catalog();
-    partitions.retain(|&partition| has_host(&control, &catalog, partition, None));
+    let mut served = partitions_with_hosts(&control, &control.mirror.catalog());
+    if !partitions.iter().all(|partition| served.contains(partition)) {
+        served = partitions_with_hosts(&control, &*control.catalog().await?);
+    }
+    partitions.retain(|partition| served.contains(partition));
     if partitions.is_empty() {
         return Err(Error::conflict(NO_HOST));
     }
@@ -170,7 +173,7 @@ async fn move_to(
     Body(Destination { partition }): Body<Destination>,
 ) -> Result<Json<TenantSummary>> {
     existing(&control, partition)?;
-    if !has_host(&control, &*control.catalog().await?, partition, None) {
+    if !partitions_with_hosts(&control, &*control.catalog().await?).contains(&partition) {
         return Err(Error::conflict(NO_HOST));
     }
     let tenant = act_as(&control, &name).await?;

@@ -3,7 +3,7 @@
 mod print;
 mod report;
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::path::Path;
 
 use anyhow::Result;
@@ -53,6 +53,9 @@ pub struct Status {
     pub hosts: Vec<HostRow>,
     pub moving_tenants: Vec<TenantSummary>,
     pub bucket: Option<BucketStatus>,
+    /// The placement nodes that answer control.
+    #[serde(skip)]
+    placement_nodes: Vec<String>,
     /// Why there are no partitions and hosts to show.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub error: Option<String>,
@@ -132,11 +135,32 @@ impl Status {
                 hosts: report.host_rows(&Plan::read(dir)?.topology),
                 moving_tenants: report.moving_tenants,
                 bucket: report.bucket,
+                placement_nodes: report.placement_nodes,
                 cluster_version: None,
                 error: None,
             },
             Err(error) => Self { nodes, error: Some(format!("{error:#}")), ..Self::default() },
         })
+    }
+
+    /// The workers that have left the cluster file, and still have hosts on a roster.
+    pub fn removed_workers(&self) -> BTreeSet<&str> {
+        self.hosts.iter().map(|host| &*host.worker).filter(|name| !self.has_node(name)).collect()
+    }
+
+    /// One that has left the cluster file, and still runs.
+    pub fn removed_placement_node(&self) -> Option<&String> {
+        self.placement_nodes.iter().find(|name| !self.has_node(name))
+    }
+
+    pub fn has_node(&self, name: &str) -> bool {
+        self.nodes.iter().any(|node| node.name == name)
+    }
+
+    pub fn zones_of_hosts(&self) -> HashMap<HostId, &String> {
+        let zones: HashMap<_, _> =
+            self.nodes.iter().filter_map(|it| Some((&it.name, it.zone.as_ref()?))).collect();
+        self.hosts.iter().filter_map(|host| Some((host.id, *zones.get(&host.worker)?))).collect()
     }
 
     /// Fails unless the partitions and hosts are known.

@@ -41,6 +41,11 @@ impl Status {
             ["PARTITION", "OWNER", "EPOCH", "STATE", "HOSTS", "TENANTS", "RUNNING", "LOAD", "BUSIEST"];
         table(heading, self.partitions.iter().map(partition));
         self.moves().for_each(|what| say!("Moving: {what}"));
+        for name in self.removed_workers() {
+            say!(
+                "{name} has left the cluster file, and its hosts are still on a roster; drain or retire it."
+            );
+        }
         self.bucket.iter().for_each(print_bucket);
     }
 

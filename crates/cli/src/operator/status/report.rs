@@ -8,12 +8,15 @@ use protocol::{Condition, HostStatus, PartitionStatus};
 use serde::Deserialize;
 
 use super::{BusyTenant, HostRow, PartitionRow};
+use crate::plan::worker_of;
 
 #[derive(Deserialize)]
 pub struct Report {
     partitions: Vec<PartitionReport>,
     host_orders: BTreeMap<HostId, HostOrder>,
     host_moves: BTreeMap<HostId, PartitionId>,
+    #[serde(default)]
+    pub placement_nodes: Vec<String>,
     pub moving_tenants: Vec<TenantSummary>,
     pub bucket: Option<BucketStatus>,
 }
@@ -49,7 +52,7 @@ impl Report {
         self.partitions.iter().map(row).collect()
     }
 
-    /// One for each host of the topology, whether or not any owner knows of it.
+    /// One for each host of the topology, whether or not any owner knows of it, and for any other on a roster.
     pub fn host_rows(&self, topology: &Topology) -> Vec<HostRow> {
         let reported = self.partitions.iter().flat_map(PartitionReport::hosts);
         let reported: BTreeMap<_, _> = reported.map(|host| (host.host, host)).collect();
@@ -57,6 +60,13 @@ impl Report {
         for worker in topology.with_role(Role::Worker) {
             let row = |spec: &HostSpec| self.host_row(*spec, &worker.name, reported.get(&spec.id).copied());
             rows.extend(worker.hosts.iter().map(row));
+        }
+        let known: BTreeSet<_> = rows.iter().map(|row| row.id).collect();
+        for partition in &self.partitions {
+            for &id in partition.roster.difference(&known) {
+                let spec = HostSpec { id, partition: partition.id };
+                rows.push(self.host_row(spec, &worker_of(id), reported.get(&id).copied()));
+            }
         }
         rows
     }
