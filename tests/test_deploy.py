@@ -431,17 +431,20 @@ def test_a_java_handler_is_deployed_from_its_jar(tenant, cli, folder, tmp_path):
 
     assert cli("invoke")["result"] == "done"
     misspelt = deploy_with(tenant, folder, None, runtime="java21", handler="Refund::handel", memory_mb=512)
-    assert "Refund has no method named handel" in misspelt.stderr
+    assert "No public method named handel" in misspelt.stderr
 
 
 @pytest.mark.parametrize("snap_start", [False, True])
-def test_a_fix_for_a_stopped_function_goes_live(tenant, cli, folder, snap_start):
+def test_a_fix_for_a_stopped_function_goes_live_only_by_force(tenant, cli, folder, snap_start):
     deploy_with(tenant, folder, "first", snap_start=snap_start)
     cli("limit", "shop", "0")
 
     done = deploy_with(tenant, folder, "fixed", snap_start=snap_start)
 
-    assert done.returncode == 0, done.stderr
+    assert done.returncode == 1 and "concurrency is 0" in done.stderr
+    assert "`lanternfish alias shop:live 2` moves it" in done.stderr
+    assert tenant.client.get_alias(FunctionName="shop", Name="live")["FunctionVersion"] == "1"
+    cli("alias", "shop:live", "2")
     cli("limit", "shop", "1")
     assert cli("invoke")["result"] == "fixed"
 
@@ -468,7 +471,9 @@ def test_a_fix_goes_live_while_the_account_is_at_its_limit(cluster, folder):
     tenant.cli("invoke", "--queue", cwd=folder)
     eventually(lambda: "stuck" in tenant.cli("logs", cwd=folder).stdout)
 
-    assert "was not tried" in deploy_with(tenant, folder, "fixed").stderr
+    assert deploy_with(tenant, folder, "fixed").returncode == 0
+    write(folder, {"handler.py": "import missing"})
+    assert "No module named 'missing'" in refusal(tenant, folder)
     assert tenant.client.get_alias(FunctionName="shop", Name="live")["FunctionVersion"] == "3"
 
 

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use clap::Args;
 use http::Method;
@@ -106,30 +106,26 @@ impl Deploy {
             published.version
         );
         let how_to_move = format!("`lanternfish alias {name}:{alias} {}` moves it", published.version);
-        let is_live =
-            alias_at_start.as_ref().is_some_and(|it| it.versions().any(|it| *it == published.version));
-        // With SnapStart, building the template has run the init.
-        let trial = match published.snap_start_summary() {
-            _ if published.state == "Pending" => Trial::TimedOut,
-            "off" | "no-template" if !is_live => {
+        let is_live = alias_at_start.as_ref().is_some_and(|it| it.function_version == published.version);
+        // No state of a template shows that a sandbox starts: it may have given way before the init, or its clones may fail.
+        let trial = match published.state.as_str() {
+            "Pending" => Trial::Unknown("it is still pending"),
+            _ if is_live => Trial::Started,
+            _ => {
                 progress.set_message("Starting it");
                 trial::run(&api, &published).await?
             }
-            _ => Trial::Started,
         };
         match trial {
             Trial::Started => {}
             Trial::Failed(log) => {
                 bail!("{name}:{alias} was not moved, as version {} does not start:\n{log}", published.version)
             }
-            Trial::TimedOut => {
+            Trial::Unknown(reason) => {
                 bail!(
-                    "{name}:{alias} was not moved, as the new version is not known to start. \
+                    "{name}:{alias} was not moved, as the new version is not known to start: {reason}. \
                      The command's earlier changes stand, and {how_to_move}"
                 )
-            }
-            Trial::Skipped(reason) => {
-                progress.suspend(|| note!("Version {} was not tried, as {reason}.", published.version));
             }
         }
         ensure!(
@@ -149,23 +145,16 @@ impl Deploy {
         if !project.retry_on_host_loss && set_retry(&api, name, false).await? {
             note!("Turned `retry_on_host_loss` off, as {PROJECT_FILE} does not set it.");
         }
-        let moved = Alias::point(&api, name, alias, alias_at_start, &published.version, self.canary).await?;
-        if project.retry_on_host_loss {
-            turn_retry_on(&api, name).await?;
-        }
-        triggers::declare(&api, &project, alias).await?;
-        let is_canary = moved.versions().any(|version| *version != published.version);
-        let url = match project.url {
-            Some(access) if is_canary && address.is_tighter_than(access).await? => {
-                let old = &moved.function_version;
-                note!(
-                    "The URL was not opened, as it would serve version {old} too. A deploy without --canary opens it."
-                );
-                None
-            }
-            Some(access) => Some(address.open(&moved, access, project.streaming).await?),
-            None => None,
-        };
+        let moved = Alias::point(&api, name, alias, alias_at_start, &published.version, self.canary).await;
+        let moved = moved.map_err(|error| {
+            error.context(format!("{name}:{alias} may not have moved, which `lanternfish list {name}` shows"))
+        })?;
+        let url = finish(&api, &project, &moved).await.with_context(|| {
+            format!(
+                "{name}:{alias} was moved, and runs {}, but the deploy is unfinished; run it again",
+                moved.route()
+            )
+        })?;
 
         let version = &published.version;
         // A deploy neither waits for a template nor needs one.
@@ -200,6 +189,24 @@ impl Deploy {
     }
 }
 
+/// The steps that follow the alias's move. Returns its URL.
+async fn finish(api: &Api, project: &Project, moved: &Alias) -> Result<Option<String>> {
+    if project.retry_on_host_loss {
+        turn_retry_on(api, &project.name).await?;
+    }
+    triggers::declare(api, project, &moved.name).await?;
+    let Some(access) = project.url else { return Ok(None) };
+    let address = Url::of(api, &project.name, &moved.name);
+    if !moved.additional_weights.is_empty() && address.is_tighter_than(access).await? {
+        let old = &moved.function_version;
+        note!(
+            "The URL was not opened, as it would serve version {old} too. A deploy without --canary opens it."
+        );
+        return Ok(None);
+    }
+    address.open(moved, access, project.streaming).await.map(Some)
+}
+
 /// Makes `$LATEST` what the project says. Each step names the revision that the last one left, so two
 /// deploys at once can't publish one's code with the other's settings.
 async fn upload(
@@ -212,15 +219,13 @@ async fn upload(
     let function = format!("{FUNCTIONS}/{}", project.name);
     let mut settings = json!({
         "Description": describe(project, "", false),
+        "Role": project.role.as_deref().unwrap_or(ROLE),
         "Timeout": project.timeout_s,
         "MemorySize": project.memory_mb,
         "Layers": project.layers,
         "SnapStart": { "ApplyOn": if project.snap_start { "PublishedVersions" } else { "None" } },
         "Environment": { "Variables": project.environment },
     });
-    if let Some(role) = &project.role {
-        settings["Role"] = json!(role);
-    }
     let (package_type, mut code) = if let Some(image) = &project.image {
         settings["ImageConfig"] = json!({ "Command": project.command });
         ("Image", json!({ "ImageUri": image }))
@@ -231,7 +236,6 @@ async fn upload(
     };
     let Some(old) = if_found::<Configuration>(api.get(&format!("{function}/configuration")).await)? else {
         settings["FunctionName"] = json!(project.name);
-        settings["Role"] = json!(project.role.as_deref().unwrap_or(ROLE));
         settings["PackageType"] = json!(package_type);
         settings["Code"] = code;
         return api.call(Method::POST, FUNCTIONS, &settings).await;
@@ -245,6 +249,10 @@ async fn upload(
     settings["RevisionId"] = json!(old.revision_id);
     let configured: Configuration =
         api.call(Method::PUT, &format!("{function}/configuration"), &settings).await?;
+    if project.role.is_none() && old.role != configured.role {
+        let say = || note!("The new version lacks the role {}, as {PROJECT_FILE} has no `role`.", old.role);
+        api.progress.as_ref().map_or_else(say, |progress| progress.suspend(say));
+    }
     if configured.code_sha256 == BASE64_STANDARD.encode(package::hash(zip).0) {
         return Ok(configured);
     }

@@ -74,6 +74,8 @@ pub struct Configuration {
     pub timeout: u32,
     pub code_size: u64,
     pub code_sha256: String,
+    #[serde(default, skip_serializing)]
+    pub role: String,
     pub last_modified: String,
     pub revision_id: String,
     #[serde(default, skip_serializing)]

@@ -12,6 +12,7 @@ mod lambda;
 mod logs;
 mod manage;
 mod npm;
+mod npm_lock;
 mod pack;
 mod project;
 mod python;

@@ -12,12 +12,16 @@ use model::Runtime;
 use serde_json::Value;
 
 use super::ignore_rules::IGNORE_FILE;
+use super::npm_lock;
 use super::pack::run;
 use crate::files;
 
 const MANIFEST: &str = "package.json";
 const LISTS: [&str; 3] = ["dependencies", "optionalDependencies", "peerDependencies"];
 const LOCK: &str = "package-lock.json";
+const FLAGS: [&str; 5] = ["--install-links", "--no-audit", "--no-fund", "--no-save", "--prefix=."];
+/// The project's own scripts that an install runs.
+const OWN_SCRIPTS: [&str; 4] = ["install", "postinstall", "prepublish", "prepare"];
 const SETTINGS: &str = ".npmrc";
 /// They choose registries, versions or a workspace's packages, and npm reads none of them.
 const OTHER_TOOLS_FILES: [&str; 8] = [
@@ -51,12 +55,15 @@ pub fn install(folder: &Path, runtime: Runtime, stage: &Path, progress: &Progres
     let root = PathBuf::from(run(Command::new("npm").arg("prefix").current_dir(&folder))?.trim_end());
     // npm blanks out any part of a path that looks like a token.
     let root = folder.ancestors().find(|it| it.iter().count() == root.iter().count()).unwrap_or(&folder);
-    let is_locked = [LOCK, "npm-shrinkwrap.json"].iter().any(|name| folder.join(name).exists());
+    let lock = ["npm-shrinkwrap.json", LOCK].iter().map(|name| folder.join(name)).find(|it| it.exists());
+    let beside =
+        Vec::from_iter(OTHER_TOOLS_FILES.iter().map(|name| folder.join(name)).filter(|it| it.exists()));
+    lock.iter().try_for_each(|lock| npm_lock::check(lock, &beside))?;
     let has_members = manifest.get("workspaces").is_some();
     if has_members {
         check_no_member_is_left_out(&folder, stage)?;
     }
-    if !is_locked && (!wanted.is_empty() || has_members && any_manifest_has_dependencies(stage)?) {
+    if lock.is_none() && (!wanted.is_empty() || has_members && any_manifest_has_dependencies(stage)?) {
         check_npm_alone_decides(&folder, root)?;
     }
 
@@ -73,9 +80,18 @@ pub fn install(folder: &Path, runtime: Runtime, stage: &Path, progress: &Progres
             save_as_utf8(&copy, &copy)?;
         }
     }
-    let flags = ["--omit=dev", "--install-links", "--no-audit", "--no-fund", "--no-save", "--prefix=."];
     let verb = if stage.join(LOCK).exists() { "ci" } else { "install" };
-    run(npm_for(runtime, stage)?.arg(verb).args(flags).current_dir(stage))?;
+    let npm =
+        |arguments: &[&str]| run(npm_for(runtime, stage)?.args(arguments).args(FLAGS).current_dir(stage));
+    let scripts_may_need_tools = manifest.get("devDependencies").is_some()
+        && OWN_SCRIPTS.iter().any(|name| manifest["scripts"].get(name).is_some());
+    match npm(&[verb, "--omit=dev"]) {
+        Err(_) if scripts_may_need_tools => {
+            npm(&[verb, "--include=dev"])?;
+            npm(&["prune", "--omit=dev", "--ignore-scripts"])?
+        }
+        done => done?,
+    };
     copies.iter().try_for_each(fs::remove_file)?;
     // It names the stage, which differs every time.
     _ = fs::remove_file(stage.join("node_modules/.package-lock.json"));
@@ -93,6 +109,7 @@ fn npm_for(runtime: Runtime, stage: &Path) -> Result<Command> {
     let mut npm = Command::new("npm");
     if image::is_available_offline(runtime) {
         let (image, programs) = (image::prepare(runtime)?, stage.with_file_name("programs"));
+        _ = fs::remove_dir_all(&programs);
         fs::create_dir(&programs)?;
         let node = image.locate(image.find_program("node")?).unwrap_or_default();
         std::os::unix::fs::symlink(node, programs.join("node"))?;
@@ -173,17 +190,21 @@ fn check_npm_alone_decides(folder: &Path, root: &Path) -> Result<()> {
             root.display()
         );
     }
-    let top = folder.ancestors().find(|parent| parent.join(".git").exists());
-    let parents = folder.ancestors().take_while(|parent| top.is_none_or(|top| parent.starts_with(top)));
-    // Outside a repository only a folder with a manifest can be the root of a workspace.
-    let roots = parents.filter(|parent| top.is_some() || parent.join(MANIFEST).exists());
-    match roots.flat_map(|parent| OTHER_TOOLS_FILES.map(|name| parent.join(name))).find(|file| file.exists())
-    {
+    match other_tools_files(folder).first() {
         Some(file) => {
             bail!("packages are installed with npm, which does not read {}. {advice}", file.display())
         }
         None => Ok(()),
     }
+}
+
+fn other_tools_files(folder: &Path) -> Vec<PathBuf> {
+    let top = folder.ancestors().find(|parent| parent.join(".git").exists());
+    let parents = folder.ancestors().take_while(|parent| top.is_none_or(|top| parent.starts_with(top)));
+    // Outside a repository only a folder with a manifest can be the root of a workspace.
+    let roots = parents.filter(|parent| top.is_some() || parent.join(MANIFEST).exists());
+    let files = roots.flat_map(|parent| OTHER_TOOLS_FILES.map(|name| parent.join(name)));
+    files.filter(|file| file.exists()).collect()
 }
 
 /// Install scripts need npm's links to the packages' programs. The zip would hold them as copies, which don't work

@@ -24,6 +24,8 @@ use super::{java, npm, python, sources, typescript};
 use crate::files;
 use crate::output::note;
 
+pub const SCRATCH_PREFIX: &str = ".lanternfish-";
+
 pub fn pack(folder: &Path, project: &Project, progress: &ProgressBar) -> Result<Vec<u8>> {
     let scratch = scratch_folder(folder)?;
     let stage = &scratch.path().canonicalize()?.join("stage");
@@ -46,14 +48,12 @@ pub fn pack(folder: &Path, project: &Project, progress: &ProgressBar) -> Result<
             check_script(&folder.join("bootstrap"))?;
         }
         Language::Python => {
-            match python::CachedPackages::of(folder, project.runtime)? {
-                Some(cached) => packages = pinned_packages(&cached, folder, project, stage, progress)?,
-                None => python::install(folder, project.runtime, stage, progress)?,
-            }
+            packages = python_packages(folder, project, stage, progress)?;
             copy_sources(folder, project, stage, progress)?;
         }
         Language::Node => {
             copy_sources(folder, project, stage, progress)?;
+            typescript::check_none_is_compiled(stage)?;
             typescript::compile(folder, project.handler(), stage, progress)?;
             npm::install(folder, project.runtime, stage, progress)?;
         }
@@ -62,25 +62,27 @@ pub fn pack(folder: &Path, project: &Project, progress: &ProgressBar) -> Result<
     progress.set_message("Packing");
     let own = zip(stage)?;
     let Some(packages) = packages else { return Ok(own) };
-    let parts: Vec<_> = [Some(packages), open(own)?].into_iter().flatten().collect();
+    let own = open(own)?;
+    own.iter().try_for_each(|own| python::check_no_clash(own, &packages))?;
+    let parts: Vec<_> = [Some(packages), own].into_iter().flatten().collect();
     Ok(Package::merge(&parts)?.into())
 }
 
 /// Leaves the stage empty, so that the zip is the same whether or not they were cached.
-fn pinned_packages(
-    cached: &python::CachedPackages,
+fn python_packages(
     folder: &Path,
     project: &Project,
     stage: &Path,
     progress: &ProgressBar,
 ) -> Result<Option<Package>> {
-    if let Some(packages) = cached.read() {
+    let cached = python::CachedPackages::of(folder, project.runtime)?;
+    if let Some(packages) = cached.as_ref().and_then(python::CachedPackages::read) {
         return Ok(Some(packages));
     }
     python::install(folder, project.runtime, stage, progress)?;
     let zip = zip(stage)?;
     // Without the cache the next deploy is only slower.
-    _ = cached.keep(stage, &zip);
+    _ = cached.map(|cached| cached.keep(stage, &zip));
     fs::remove_dir_all(stage).and_then(|()| fs::create_dir(stage))?;
     open(zip)
 }
@@ -96,7 +98,7 @@ fn open(zip: Vec<u8>) -> Result<Option<Package>> {
 /// their own, where any user of the machine could then put some.
 fn scratch_folder(project: &Path) -> Result<TempDir> {
     let mut builder = tempfile::Builder::new();
-    builder.prefix(".lanternfish-").permissions(fs::Permissions::from_mode(0o700));
+    builder.prefix(SCRATCH_PREFIX).permissions(fs::Permissions::from_mode(0o700));
     let cache = std::env::home_dir().map(|home| home.join(".cache/lanternfish"));
     let in_cache = cache.and_then(|it| fs::create_dir_all(&it).and_then(|()| builder.tempdir_in(it)).ok());
     in_cache.map_or_else(|| builder.tempdir_in(project), Ok).context("making a folder to pack in")

@@ -26,9 +26,8 @@ pub enum Trial {
     Started,
     /// With the end of what the init logged.
     Failed(String),
-    TimedOut,
-    /// No sandbox may start, for this reason. That must not keep a fix from going live.
-    Skipped(&'static str),
+    /// For this reason, it is not known whether the version starts.
+    Unknown(&'static str),
 }
 
 #[derive(Deserialize)]
@@ -54,7 +53,7 @@ pub async fn run(api: &Api, version: &Configuration) -> Result<Trial> {
     tokio::select! {
         trial = start(api, version, &since_ms) => trial,
         trial = failed => Ok(trial),
-        () = tokio::time::sleep(init_timeout + PREPARATION_TIMEOUT) => Ok(Trial::TimedOut),
+        () = tokio::time::sleep(init_timeout + PREPARATION_TIMEOUT) => Ok(Trial::Unknown("no sandbox of it started in time")),
     }
 }
 
@@ -73,11 +72,11 @@ async fn start(api: &Api, version: &Configuration, since_ms: &OnceCell<u64>) -> 
         };
         match state {
             InitCheck::Succeeded => return Ok(Trial::Started),
-            InitCheck::Stopped => return Ok(Trial::Skipped("the function's concurrency is 0")),
+            InitCheck::Stopped => return Ok(Trial::Unknown("the function's concurrency is 0")),
             // A sandbox that was starting and is gone may have failed.
             InitCheck::NoRoom if !had_room => {
                 if full_since.get_or_insert_with(Instant::now).elapsed() > ROOM_TIMEOUT {
-                    return Ok(Trial::Skipped("the account or the cluster has no room for another sandbox"));
+                    return Ok(Trial::Unknown("the account or the cluster has no room for another sandbox"));
                 }
             }
             InitCheck::Starting => had_room = true,

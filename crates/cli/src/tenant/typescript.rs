@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Result, bail, ensure};
+use ignore::WalkBuilder;
 use indicatif::ProgressBar;
 use serde_json::Value;
 
@@ -15,6 +16,11 @@ use crate::output::note;
 
 /// For a project that has not installed one of its own.
 const ESBUILD: &str = "esbuild@0.28.2";
+/// For the CommonJS files in an ES module's bundle.
+const DEFINE_REQUIRE: &str = "import { createRequire as __lanternfishCreateRequire } from 'node:module'; \
+                              const require = __lanternfishCreateRequire(import.meta.url);";
+const OWN_LOCATION: [&str; 5] =
+    ["__dirname", "__filename", "import.meta.url", "import.meta.dirname", "import.meta.filename"];
 
 /// Bundles the handler with the project's other sources, if it is TypeScript. Packages are not bundled, because those with
 /// native code or data files would break.
@@ -43,6 +49,7 @@ pub fn compile(folder: &Path, handler: &str, stage: &Path, progress: &ProgressBa
         .arg(format!("--format={format}"));
     esbuild.args(["--bundle", "--packages=external", "--platform=node", "--target=node20"]);
     esbuild.args(["--sourcemap", "--log-level=warning"]).arg(format!("--metafile={}", inputs.display()));
+    esbuild.args(is_module.then(|| format!("--banner:js={DEFINE_REQUIRE}")));
     // In the project's own folder, where it finds the files that `tsconfig.json` extends.
     let warnings =
         String::from_utf8_lossy(&output(esbuild.current_dir(&folder))?.stderr).trim_end().to_owned();
@@ -50,24 +57,54 @@ pub fn compile(folder: &Path, handler: &str, stage: &Path, progress: &ProgressBa
     if !warnings.is_empty() {
         progress.suspend(|| note!("{warnings}"));
     }
-    for (input, _) in files::read_json::<Value>(&inputs)?["inputs"].as_object().into_iter().flatten() {
+    let inputs = files::read_json::<Value>(&inputs)?["inputs"].take();
+    let handler = Path::new(module.trim_start_matches("./"));
+    check_none_asks_for_its_folder(&fs::read_to_string(&bundle)?, &inputs, handler)?;
+    for (input, _) in inputs.as_object().into_iter().flatten() {
         check_input(Path::new(input), &folder, stage)?;
     }
     make_map_portable(&bundle.with_added_extension("map"), &folder, stage)
 }
 
-fn check_input(input: &Path, folder: &Path, stage: &Path) -> Result<()> {
-    let sources: &[&str] = match input.extension().and_then(|it| it.to_str()) {
+/// Refuses any script that lies beside its source, in the project or in a package that the project holds.
+pub fn check_none_is_compiled(stage: &Path) -> Result<()> {
+    for entry in WalkBuilder::new(stage).standard_filters(false).sort_by_file_name(Ord::cmp).build() {
+        check_has_no_source(entry?.path().strip_prefix(stage)?, stage)?;
+    }
+    Ok(())
+}
+
+fn check_has_no_source(script: &Path, folder: &Path) -> Result<()> {
+    let sources: &[&str] = match script.extension().and_then(|it| it.to_str()) {
         Some("js" | "jsx") => &["ts", "tsx"],
         Some("mjs") => &["mts"],
         Some("cjs") => &["cts"],
         _ => &[],
     };
-    if let Some(source) =
-        sources.iter().map(|it| input.with_extension(it)).find(|it| folder.join(it).exists())
-    {
-        return Err(ambiguous(input, &source));
+    let source = sources.iter().map(|it| script.with_extension(it)).find(|it| folder.join(it).exists());
+    source.map_or(Ok(()), |source| Err(ambiguous(script, &source)))
+}
+
+/// In the bundle, every module has the handler's folder for its own. esbuild begins each with a comment that names it.
+fn check_none_asks_for_its_folder(bundle: &str, inputs: &Value, handler: &Path) -> Result<()> {
+    let mut module = handler;
+    for line in bundle.lines() {
+        if let Some(input) = line.strip_prefix("// ").filter(|input| inputs.get(input).is_some()) {
+            module = Path::new(input);
+        } else if let Some(name) = OWN_LOCATION.iter().find(|name| line.contains(**name)) {
+            ensure!(
+                module.parent() == handler.parent(),
+                "{} uses `{name}`, which would name the handler's place once they are bundled. Build the path from \
+                 `process.env.LAMBDA_TASK_ROOT`, or to deploy your own build, list `*.ts` in {IGNORE_FILE}",
+                module.display()
+            );
+        }
     }
+    Ok(())
+}
+
+fn check_input(input: &Path, folder: &Path, stage: &Path) -> Result<()> {
+    check_has_no_source(input, folder)?;
     if !input.starts_with("..") && folder.join(input).exists() && !stage.join(input).exists() {
         bail!(
             "the handler imports {0}, which is left out; add the line `!{0}` to {IGNORE_FILE}",

@@ -28,8 +28,7 @@ impl Owner {
             return InitCheck::Succeeded;
         }
         if !self.is_starting(version) {
-            // A ramp's spare would be dropped by a worker that is busy with other starts.
-            self.prewarm(&startable, 1, Purpose::Provisioning, context);
+            self.prewarm(&startable, 1, Purpose::Trial, context);
         }
         // An invoke may be waiting for an init, in the only seat that there is room for.
         if self.is_starting(version) || self.seats.stock(version).running > 0 {

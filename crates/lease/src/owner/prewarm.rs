@@ -41,6 +41,8 @@ struct Ramp {
 pub enum Purpose {
     Ramp,
     Provisioning,
+    /// To learn whether a version's init succeeds. It may evict what an invoke may.
+    Trial,
 }
 
 impl Prewarmer {
@@ -123,7 +125,11 @@ impl Owner {
         let widest = self.spread_of(startable);
         // Spares that pile up on one host would raise the level, and so the charge for every silent host.
         let even = (purpose == Purpose::Ramp).then(|| widest.at_level(self.wanted_level(startable.pool)));
-        for _ in 0..count.min(self.room_for_prewarms(version.tenant)) {
+        let (cause, room) = match purpose {
+            Purpose::Trial => (Cause::Invoke, self.has_room_for_trial(version.tenant).into()),
+            _ => (Cause::Prewarm, self.room_for_prewarms(version.tenant)),
+        };
+        for _ in 0..count.min(room) {
             let seed = self.prewarmer.next_host();
             // A ramp's spare is soon leased, and its invoke must not then wait for a template to be built.
             let holders = self.workers_with_template(version.id);
@@ -134,12 +140,13 @@ impl Owner {
                 let has_template = self.members[index].worker.is_some_and(|worker| holders.contains(&worker));
                 // A ramp's spare is of no use late. A provisioned sandbox is, and it gets its tenant's turn at a permit.
                 let is_in_time = purpose == Purpose::Provisioning
+                    || purpose == Purpose::Trial
                     || self.start_wait(index, version.tenant) < MAX_PREWARM_WAIT;
                 (has_template || !needs_template) && is_in_time && self.takes_prewarm(index, version, spread)
             };
             let within = |spread| {
                 let hosts = self.hosts_in(spread, seed);
-                self.seat_to_start_in(version, hosts, |index| fit(index, spread), Cause::Prewarm, context.now)
+                self.seat_to_start_in(version, hosts, |index| fit(index, spread), cause, context.now)
             };
             let Some(id) = even.and_then(within).or_else(|| within(widest)) else {
                 // A search costs the most when there is nothing to find.
@@ -152,7 +159,8 @@ impl Owner {
                 serial,
                 State::Starting { version: version.id, tenant: version.tenant, since: context.now },
             );
-            let is_provisioned = purpose == Purpose::Provisioning;
+            // A worker that is busy with other starts drops any other prewarm.
+            let is_provisioned = purpose != Purpose::Ramp;
             let need = if is_provisioned { Need::Standby } else { Need::Traffic };
             self.note_start(version, id.member(), need, context);
             self.members[id.member()].has_pins |= is_provisioned;
@@ -166,6 +174,12 @@ impl Owner {
     pub(super) fn room_for_prewarms(&self, tenant: TenantId) -> u32 {
         let limit = self.accounts.terms(tenant).map_or(0, |terms| terms.account.tenant.concurrency);
         limit.saturating_sub(self.seats.work_under_way(tenant))
+    }
+
+    /// A trial is no run. A tenant at its limit gets one at a time, so that it can replace code that hangs.
+    fn has_room_for_trial(&self, tenant: TenantId) -> bool {
+        let under_way = self.seats.work_under_way(tenant);
+        self.accounts.terms(tenant).is_some_and(|terms| under_way <= terms.account.tenant.concurrency)
     }
 
     pub(super) fn spread_of(&self, startable: &Startable) -> Spread {

@@ -17,6 +17,7 @@ pub struct Installed {
     pub source: Option<PathBuf>,
     pub is_for_this_machine: bool,
     pythons: Option<VersionSpecifiers>,
+    metadata: PathBuf,
 }
 
 impl Installed {
@@ -41,9 +42,23 @@ impl Installed {
                 pythons: fields(&path.join("METADATA"), "Requires-Python")?
                     .first()
                     .and_then(|it| it.parse().ok()),
+                metadata: path.clone(),
             });
         }
         Ok(all)
+    }
+
+    /// Removes what uv noted of the file or folder that it came from, whose path and times differ between deploys.
+    pub fn forget_local_source(&self) -> Result<()> {
+        const NOTES: [&str; 2] = ["direct_url.json", "uv_cache.json"];
+        if self.source.is_none() {
+            return Ok(());
+        }
+        let record = self.metadata.join("RECORD");
+        let is_kept = |line: &&str| !NOTES.iter().any(|name| line.contains(&format!(".dist-info/{name},")));
+        fs::write(&record, files::read(&record)?.split_inclusive('\n').filter(is_kept).collect::<String>())?;
+        let notes = NOTES.map(|name| self.metadata.join(name));
+        Ok(notes.iter().filter(|path| path.exists()).try_for_each(fs::remove_file)?)
     }
 
     pub fn supports(&self, python: &Version) -> bool {

@@ -2,23 +2,28 @@
 //! pip would take them.
 
 mod cache;
+mod clashes;
 mod installed;
+mod local_copies;
 mod other_sources;
 mod pip_settings;
 mod pyproject;
 mod requirements;
 
+use std::collections::BTreeSet;
 use std::ffi::OsString;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::{env, fs};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use indicatif::ProgressBar;
 use model::Runtime;
 
 pub use self::cache::CachedPackages;
+pub use self::clashes::check_no_clash;
 use self::installed::Installed;
+use self::local_copies::LocalCopies;
 use self::other_sources::OtherSources;
 use self::pip_settings::PipSettings;
 use self::requirements::Requirements;
@@ -64,12 +69,13 @@ pub fn install(folder: &Path, runtime: Runtime, stage: &Path, progress: &Progres
         }
     }
     // Hashes rule a stranger's package out, but there are none for the tools that build one.
-    arguments.extend(list("build-constraints", &others.build_constraints())?);
+    let build_constraints = list("build-constraints", &others.build_constraints())?;
     if !requirements.has_hashes {
         arguments.extend(list("constraints", &others.constraints())?);
     }
-    arguments.extend(list("constraints", &requirements.constraints.join("\n"))?);
-    let mut lines = requirements.for_uv();
+    let mut copies = LocalCopies::new(stage.with_file_name("copies"));
+    arguments.extend(list("constraints", &copies.redirect(&requirements.constraints.join("\n"), folder)?)?);
+    let mut lines = copies.redirect(&requirements.for_uv(), folder)?;
     if requirements.includes_remote_list()
         && pip.has("index-url")
         && !pip.is_on("no-index")
@@ -80,7 +86,7 @@ pub fn install(folder: &Path, runtime: Runtime, stage: &Path, progress: &Progres
     }
     arguments.extend(list("requirements", &lines)?);
     let mut install = install_command(program, runtime, folder, stage);
-    install.args(arguments);
+    install.args(build_constraints);
     // The stage is in the project only if the user's cache folder can't be written, which uv would take as an error.
     install.args((stage.starts_with(folder) || pip.has("no-cache-dir")).then_some("--no-cache"));
     pip.apply(&mut install);
@@ -90,7 +96,11 @@ pub fn install(folder: &Path, runtime: Runtime, stage: &Path, progress: &Progres
         (true, false) => _ = install.arg("--no-index"),
     }
 
+    copies.make()?;
+    let reinstall = copy_of(&install);
+    install.args(arguments);
     let done = install_supported(install, pip.is_on("prefer-binary"), runtime, stage);
+    let done = done.map_err(|error| anyhow!(copies.to_originals(&format!("{error:#}"))));
     let done = done.map_err(|error| match format!("{error:#}").contains("Failed to download and build") {
         true => error.context(
             "a package could not be built; `--only-binary NAME` in requirements.txt takes its newest wheel",
@@ -101,12 +111,18 @@ pub fn install(folder: &Path, runtime: Runtime, stage: &Path, progress: &Progres
     for line in String::from_utf8_lossy(&done.stderr).lines().filter(|line| is_for_the_user(line)) {
         progress.suspend(|| note!("{line}"));
     }
+    let mut installed = Installed::all_in(stage)?;
+    let sources = installed.iter().filter_map(|package| package.source.as_ref()?.canonicalize().ok());
+    rebuild(sources.filter(|it| it.is_dir() && !copies.holds(it)).collect(), reinstall, stage)?;
+    for source in installed.iter_mut().filter_map(|package| package.source.as_mut()) {
+        *source = copies.to_originals(&source.to_string_lossy()).into();
+    }
+    Installed::all_in(stage)?.iter().try_for_each(Installed::forget_local_source)?;
     // uv leaves its lock behind, unless the list was empty.
     if stage.join(".lock").exists() {
         fs::remove_file(stage.join(".lock"))?;
     }
 
-    let installed = Installed::all_in(stage)?;
     if !requirements.names_source() && !requirements.has_hashes {
         others.check(&installed)?;
     }
@@ -119,6 +135,19 @@ pub fn install(folder: &Path, runtime: Runtime, stage: &Path, progress: &Progres
         );
     }
     Ok(())
+}
+
+/// Replaces the packages that uv built in their own folders, because only another package named them.
+fn rebuild(folders: BTreeSet<PathBuf>, mut uv: Command, stage: &Path) -> Result<()> {
+    if folders.is_empty() {
+        return Ok(());
+    }
+    let mut copies = LocalCopies::new(stage.with_file_name("later-copies"));
+    for folder in folders {
+        uv.arg(copies.add(folder)?.as_str());
+    }
+    copies.make()?;
+    output(uv.args(["--no-deps", "--reinstall"])).map(drop)
 }
 
 /// Saves a list beside the stage. Returns the arguments that give it to uv.

@@ -14,7 +14,7 @@ use super::copy_of;
 use super::installed::{Installed, fields};
 use super::pip_settings::PipSettings;
 use super::pyproject::{FILE, Pyproject, own_folders, read};
-use super::requirements::{local_path, package_name};
+use super::requirements::{local_path, location_of, name_of, package_name};
 use crate::tenant::pack::output;
 
 const TOOLS: [&str; 4] = ["uv", "poetry", "pdm", "rye"];
@@ -110,13 +110,12 @@ impl<'a> OtherSources<'a> {
 
     /// Adds the settings of a package that a line of the list names by a URL or a path.
     pub fn add_direct(&mut self, line: &str, folder: &Path) -> Result<()> {
-        let named = line.split_once('@').filter(|(name, _)| !name.contains(['/', ':']));
-        let location = named.map_or(line, |(_, location)| location.trim());
+        let location = location_of(line);
         let in_location = || {
             let last = location.trim_end_matches('/').rsplit(['/', '=']).next().unwrap_or_default();
             if last.ends_with(".whl") { last.split('-').next().unwrap_or(last) } else { last }
         };
-        self.direct.insert(package_name(named.map_or_else(in_location, |(name, _)| name)));
+        self.direct.insert(package_name(name_of(line).unwrap_or_else(in_location)));
         let path = local_path(location).and_then(|path| folder.join(path).canonicalize().ok());
         if !self.visited.insert(line.into()) {
             return Ok(());

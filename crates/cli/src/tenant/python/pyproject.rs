@@ -3,17 +3,19 @@
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use ignore::overrides::OverrideBuilder;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use super::pip_settings::PipSettings;
+use super::requirements::{name_of, package_name};
 use crate::files;
 
 pub const FILE: &str = "pyproject.toml";
 /// All list every package with its `name` and `version`.
 const LOCK_FILES: [&str; 3] = ["uv.lock", "poetry.lock", "pdm.lock"];
+const UNREAD_FILES: [&str; 3] = ["Pipfile.lock", "Pipfile", "pylock.toml"];
 const EXPORT: &str =
     "which `deploy` does not read; export the dependencies to requirements.txt, with their index or hashes";
 
@@ -43,6 +45,11 @@ struct LockedPackage {
     name: String,
     version: Option<String>,
     source: Option<toml::Table>,
+    /// PDM's, for a package from a repository.
+    revision: Option<toml::Value>,
+    /// PDM's, for any other that is not from an index.
+    #[serde(alias = "url", alias = "git", alias = "hg", alias = "svn", alias = "bzr")]
+    path: Option<toml::Value>,
     /// uv's, for a package that is locked at several versions. Any of them may hold.
     #[serde(default, rename = "resolution-markers")]
     resolution_markers: Vec<String>,
@@ -64,6 +71,10 @@ impl Pyproject {
 /// In the syntax of `requirements.txt`. `None` if the folder has no such file, or it lists no dependencies.
 pub fn dependencies(folder: &Path) -> Result<Option<String>> {
     let Pyproject { project, tool } = read(folder, FILE)?;
+    let has = |file: &&str| folder.join(file).exists();
+    if let Some(file) = UNREAD_FILES.into_iter().find(has).filter(|_| !LOCK_FILES.iter().any(has)) {
+        bail!("the project has a {file}, {EXPORT}");
+    }
     let in_poetrys_table = tool.get("poetry").is_some_and(|poetry| poetry.get("dependencies").is_some());
     let is_dynamic = project.dynamic.iter().any(|field| field == "dependencies");
     ensure!(
@@ -75,23 +86,33 @@ pub fn dependencies(folder: &Path) -> Result<Option<String>> {
 
 /// The versions in the lock file of the project or of its workspace, as constraints. `None` if there is no lock.
 pub fn locked_versions(folder: &Path, pip: &PipSettings) -> Result<Option<String>> {
-    for parent in own_folders(folder) {
-        let has_lock = LOCK_FILES.iter().any(|file| parent.join(file).exists());
-        if has_lock && (parent == folder || is_member(folder, parent)?) {
-            return constraints(parent, pip).map(Some);
+    let dependencies = read::<Pyproject>(folder, FILE)?.into_dependencies();
+    let direct: Vec<_> = dependencies.iter().filter_map(|line| name_of(line)).map(package_name).collect();
+    for parent in enclosing_folders(folder) {
+        let lock = LOCK_FILES.iter().map(|file| parent.join(file)).find(|lock| lock.exists());
+        if let Some(lock) = lock
+            && (parent == folder || is_member(folder, parent)?)
+        {
+            ensure!(
+                own_folders(folder).any(|own| own == parent),
+                "{} is not trusted, as its folder has another owner than the project; give them the same, or export \
+                 the dependencies to requirements.txt",
+                lock.display()
+            );
+            return constraints(parent, &direct, pip).map(Some);
         }
     }
     Ok(None)
 }
 
-fn constraints(folder: &Path, pip: &PipSettings) -> Result<String> {
+fn constraints(folder: &Path, direct: &[String], pip: &PipSettings) -> Result<String> {
     let mut constraints = String::new();
     for file in LOCK_FILES {
         let packages = read::<Lock>(folder, file)?.package;
         for package in &packages {
             let is_forked =
                 packages.iter().any(|other| other.name == package.name && other.version != package.version);
-            let line = package.constraint(is_forked, pip).with_context(|| format!("in {file}"))?;
+            let line = package.constraint(is_forked, direct, pip).with_context(|| format!("in {file}"))?;
             // uv obeys options in this file too.
             let is_plain = !line.trim_end().contains(char::is_control)
                 && !line.split_whitespace().any(|it| it.starts_with('-'));
@@ -102,16 +123,18 @@ fn constraints(folder: &Path, pip: &PipSettings) -> Result<String> {
     Ok(constraints)
 }
 
-/// The folder and those above it, as far as its repository goes and they have its owner. Anybody can write in `/tmp`.
+/// The folder and those above it, as far as its repository goes and they have its owner.
 pub fn own_folders(folder: &Path) -> impl Iterator<Item = &Path> {
-    let top = folder.ancestors().find(|parent| parent.join(".git").exists());
     let owner = |path: &Path| path.metadata().ok().map(|it| it.uid());
+    enclosing_folders(folder).take_while(move |parent| owner(parent) == owner(folder))
+}
+
+/// The same with any owner. Neither goes as far as `/tmp`, where anybody can write.
+fn enclosing_folders(folder: &Path) -> impl Iterator<Item = &Path> {
+    let top = folder.ancestors().find(|parent| parent.join(".git").exists());
     let is_private = |path: &Path| path.metadata().is_ok_and(|it| it.mode() & 0o1002 != 0o1002);
     folder.ancestors().take_while(move |parent| {
-        *parent == folder
-            || top.is_none_or(|top| parent.starts_with(top))
-                && owner(parent) == owner(folder)
-                && is_private(parent)
+        *parent == folder || top.is_none_or(|top| parent.starts_with(top)) && is_private(parent)
     })
 }
 
@@ -130,7 +153,8 @@ fn is_member(folder: &Path, root: &Path) -> Result<bool> {
 }
 
 impl LockedPackage {
-    fn constraint(&self, is_forked: bool, pip: &PipSettings) -> Result<String> {
+    /// `direct` are the packages that the project names by a URL or a path.
+    fn constraint(&self, is_forked: bool, direct: &[String], pip: &PipSettings) -> Result<String> {
         let name = &self.name;
         if let Some(source) = &self.source {
             // The project itself, or another in its workspace. No index may stand in for one.
@@ -143,6 +167,11 @@ impl LockedPackage {
                 "{name} comes from another source, {EXPORT}"
             );
         }
+        let is_named_so = || direct.contains(&package_name(name));
+        ensure!(
+            self.revision.is_none() && (self.path.is_none() || is_named_so()),
+            "{name} comes from another source, {EXPORT}"
+        );
         let Some(version) = &self.version else { return Ok(String::new()) };
         if !is_forked {
             return Ok(format!("{name}=={version}\n"));

@@ -159,7 +159,7 @@ fn parse_options(line: &str) -> Option<Vec<(String, String)>> {
     Some(options)
 }
 
-fn expand_variables(text: &str) -> String {
+pub fn expand_variables(text: &str) -> String {
     std::env::vars_os().fold(text.into(), |text, (name, value)| {
         text.replace(&format!("${{{}}}", name.display()), &value.to_string_lossy())
     })
@@ -171,6 +171,16 @@ pub fn package_name(requirement: &str) -> String {
     let words: Vec<_> =
         name.unwrap_or_default().split(['-', '_', '.']).filter(|word| !word.is_empty()).collect();
     words.join("-").to_ascii_lowercase()
+}
+
+/// The name before the `@` of a requirement that has a URL or a path.
+pub fn name_of(line: &str) -> Option<&str> {
+    line.split_once('@').map(|(name, _)| name).filter(|name| !name.contains(['/', ':']))
+}
+
+/// The URL or path of such a requirement, which need not have a name.
+pub fn location_of(line: &str) -> &str {
+    name_of(line).map_or(line, |name| line[name.len() + 1..].trim())
 }
 
 /// What a path or a `file:` URL names.

@@ -1,0 +1,189 @@
+"""`deploy` ships what the project's files say now, whatever was deployed, built or installed before."""
+
+import json
+import os
+import random
+import shutil
+
+import pytest
+from harness import run, skip_unless
+from test_commands import answer_with, cli, folder, refusal, write  # noqa: F401
+from test_deploy import deployed, index, publish  # noqa: F401
+
+# ruff: noqa: F811
+
+SETUPTOOLS = '[build-system]\nrequires = ["setuptools"]\n[project]\nname = "{}"\nversion = "1"\n'
+DEPENDS = '[project]\nname = "shop"\nversion = "1"\ndependencies = ["prices"]\n'
+
+
+def contents(folder):
+    return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+
+
+@pytest.mark.parametrize("line", ["-e ../shared", "shared @ {uri}", "../shared[all]; os_name == 'posix'"])
+def test_a_second_deploy_ships_what_a_first_would(client, cli, folder, tmp_path, line):
+    cli("init")
+    shared, draw, files = tmp_path / "shared", random.Random(line), {}
+    write(folder, {"requirements.txt": line.format(uri=shared.as_uri())})
+
+    def deploy():
+        write(shared, files | {"pyproject.toml": SETUPTOOLS.format("shared")})
+        before = contents(tmp_path)
+        cli("deploy")
+        assert contents(tmp_path) == before
+        return client.get_function_configuration(FunctionName="shop:live")["CodeSha256"]
+
+    hashes = set()
+    for edit in range(3):
+        shutil.rmtree(shared / "src", ignore_errors=True)
+        names = draw.sample(["prices.py", "prices/__init__.py", "seats.py", "seats/rows.py", "tax.py"], 2)
+        files = {f"src/shared/{name}": f"EDIT = {edit}" for name in names}
+        hashes.add(again := deploy())
+    shutil.rmtree(shared)
+
+    assert len(hashes) == 3 and deploy() == again
+
+
+@pytest.mark.parametrize("line", ["../shared", "../outer"])
+def test_what_an_earlier_build_left_in_a_package_is_not_shipped(cli, folder, tmp_path, line):
+    cli("init")
+    shared = {"pyproject.toml": SETUPTOOLS.format("shared"), "src/prices.py": "SEAT = 80"}
+    write(tmp_path / "shared", shared | {"build/lib/prices/__init__.py": "SEAT = 100"})
+    needs = f'dependencies = ["shared @ {(tmp_path / "shared").as_uri()}"]'
+    write(tmp_path / "outer", {"pyproject.toml": SETUPTOOLS.format("outer") + needs})
+    write(folder, {"requirements.txt": line})
+    answer_with(folder, "__import__('prices').SEAT")
+
+    assert deployed(cli) == 80
+
+
+def test_a_packages_build_can_read_what_lies_around_it(cli, folder, tmp_path):
+    cli("init")
+    setup = "import setuptools; setuptools.setup(name='shared', version=open('../VERSION').read())"
+    write(tmp_path, {"VERSION": "7", "shared/setup.py": setup, "shop/requirements.txt": "../shared"})
+    answer_with(folder, "__import__('importlib.metadata').metadata.version('shared')")
+
+    assert deployed(cli) == "7"
+
+
+@pytest.mark.parametrize("leftover", ["prices.py", "prices/__init__.py", "prices-1.dist-info/METADATA"])
+def test_the_projects_old_copy_of_a_package_is_refused(tenant, cli, folder, index, leftover):
+    publish(index, "2")
+    write(folder, {leftover: "SEAT = '1'"})
+
+    assert f"{leftover} clashes" in refusal(tenant, folder)
+
+    (folder / leftover).unlink()
+    write(folder, {"prices.py": "SEAT = '2'"})
+    assert deployed(cli) == "2"
+
+
+@pytest.mark.parametrize(
+    "name, text",
+    [
+        ("pdm.lock", '[[package]]\nname = "prices"\nversion = "2"\ngit = "file:///prices"\nrevision = "abc"'),
+        ("pdm.lock", '[[package]]\nname = "prices"\nversion = "2"\npath = "../prices"'),
+        ("pylock.toml", '[[packages]]\nname = "prices"\nversion = "1"'),
+        ("Pipfile.lock", '{"default": {"prices": {"version": "==1"}}}'),
+    ],
+)
+def test_a_lock_that_cannot_be_obeyed_is_named(tenant, folder, index, name, text):
+    publish(index, "2")
+    (folder / "requirements.txt").unlink()
+    write(folder, {"pyproject.toml": DEPENDS, name: text})
+
+    assert name in refusal(tenant, folder)
+
+
+def test_a_workspaces_lock_of_another_owner_is_named(tenant, folder, index, tmp_path):
+    skip_unless(os.geteuid() == 0, "only root can give a folder away")
+    publish(index, "2")
+    (folder / "requirements.txt").unlink()
+    write(folder, {"pyproject.toml": DEPENDS})
+    lock = '[[package]]\nname = "prices"\nversion = "1"'
+    write(tmp_path, {"pyproject.toml": '[tool.uv.workspace]\nmembers = ["shop"]', "uv.lock": lock})
+    os.chown(tmp_path, 1000, 1000)
+
+    assert "uv.lock is not trusted" in refusal(tenant, folder)
+
+
+@pytest.fixture
+def pack(cli, folder, tmp_path):
+    """Packs `prices` into a Node project that answers with its price, and gives the file's name."""
+    cli("init", "node")
+    for path in folder.glob("*js"):
+        path.write_text("import price from 'prices'\nexport const handler = async () => price")
+    write(folder, {"package.json": {"name": "shop", "type": "module"}})
+
+    def pack(price, name="prices", **manifest):
+        source = f"#!/usr/bin/env node\nmodule.exports = {price}"
+        write(
+            tmp_path / name,
+            {"package.json": {"name": name, "version": "1.0.0"} | manifest, "index.js": source},
+        )
+        return "./" + run("npm", "pack", tmp_path / name, cwd=folder).stdout.strip()
+
+    return pack
+
+
+def test_a_tarball_that_was_packed_again_is_not_taken_from_npms_cache(tenant, cli, folder, pack):
+    run("npm", "install", pack(100), cwd=folder)
+    assert deployed(cli) == 100
+
+    tarball = pack(80)
+
+    assert f"run `npm install {tarball}`" in refusal(tenant, folder)
+    run("npm", "install", tarball, cwd=folder)
+    assert deployed(cli) == 80
+
+
+def test_npms_lock_must_agree_with_another_beside_it(tenant, cli, folder, pack):
+    run("npm", "install", pack(100), cwd=folder)
+    for name, text in [
+        ("yarn.lock", '"prices@^1.0.0", prices@1:\n  version "%s"\n'),
+        ("yarn.lock", '"prices@npm:^1.0.0":\r\n  version: %s\r\n'),
+        ("pnpm-lock.yaml", "packages:\n  prices@%s:\n    resolution: {}\n"),
+        ("pnpm-lock.yaml", "packages:\n  /prices/%s:\n"),
+        ("bun.lock", '{\n  "packages": {\n    "prices": ["prices@%s", "", {}, ""],\n  }\n}'),
+    ]:
+        write(folder, {name: text % "1.1.0"})
+        assert name in refusal(tenant, folder)
+        write(folder, {name: text % "1.0.0"})
+    assert deployed(cli) == 100
+
+
+def test_the_projects_own_scripts_get_their_tools_which_are_not_shipped(cli, folder, pack):
+    tool = pack(
+        "require('fs').writeFileSync('node_modules/prices/index.js', 'module.exports = 80')",
+        "mend-prices",
+        bin="index.js",
+    )
+    run("npm", "install", pack(100), cwd=folder)
+    run("npm", "install", "--save-dev", tool, cwd=folder)
+    manifest = json.loads((folder / "package.json").read_text()) | {"scripts": {"prepare": "mend-prices"}}
+    write(folder, {"package.json": manifest})
+    for path in folder.glob("*js"):
+        path.write_text(
+            "import fs from 'fs'\n" + path.read_text() + " + ' ' + fs.readdirSync('node_modules')"
+        )
+
+    assert deployed(cli) == "80 prices"
+
+
+def test_a_script_beside_its_source_is_refused_wherever_it_is(tenant, cli, folder):
+    cli("init", "node")
+    write(folder, {"prices/index.ts": "export const price = 80", "prices/index.js": "exports.price = 100"})
+
+    assert "prices/index.js would run in place of prices/index.ts" in refusal(tenant, folder)
+
+
+def test_bundling_changes_no_modules_meaning(tenant, cli, folder):
+    cli("init", "node")
+    [script] = folder.glob("*js")
+    script.unlink()
+    handler = "import seat from './prices/seat.cjs'\nexport const handler = async () => seat()"
+    write(folder, {f"{script.stem}.mts": handler, "prices/seat.cjs": "module.exports = () => __dirname"})
+    assert "prices/seat.cjs uses `__dirname`" in refusal(tenant, folder)
+
+    write(folder, {"prices/seat.cjs": "module.exports = () => require('path').sep"})
+    assert deployed(cli) == "/"
