@@ -4,7 +4,8 @@ The standard library's sources of them return *deferred* objects: a real float, 
 lies in memory that can't be read. Any use of one ends the watch. Each clone makes the real calls, in order, and fills the
 values in. A source that is missing here is seen by the watcher, and only makes the fork earlier.
 
-A stand-in returns `NotImplemented` to have the real function called.
+A stand-in returns `NotImplemented` to have the real function called. The fork may come at any of its instructions, as when it
+reads a deferred argument or a finalizer runs, and it then goes on in each clone. `defer` and `undo_at_fork` allow for that.
 """
 
 from __future__ import annotations
@@ -54,15 +55,17 @@ PLACEHOLDER_STATE = Generator(PLACEHOLDER_SEED).getstate()
 
 # Each deferred object, and the call that makes its value.
 pending: list[tuple[Any, Callable[[], Any]]] = []
-# By `id`, the instances of `random.Random` that were given no seed. `is_unseeded` drops those that have one by now.
+filled_count = 0
+# By `id`, the instances of `random.Random` that were given no seed. `is_unseeded` says which still have none.
 unseeded: dict[int, Any] = {}
 undo_steps: list[Callable[[], object]] = []
 after_fork_steps: list[Callable[[], object]] = []
 # Given the caller of `os.urandom`, each says whether an adapter is about to replace all that the bytes go into.
 replacements: list[Callable[[FrameType], bool]] = []
-# Those of them whose caller has been given zeroes, until the adapter has done so.
-unreplaced: list[Callable[[FrameType], bool]] = []
-# The code whose reading of the clock will be replaced, so that any value will do.
+# What has put a placeholder where no clone would replace it, such as one of those whose caller has been given zeroes.
+# A fork meanwhile costs the template.
+unreplaced: list[object] = []
+# The code whose next reading of the clock will be replaced, so that any value will do.
 undated: list[CodeType] = []
 # By `id`, about what each deferred time of day will be, and each number that is computed from one.
 estimates: dict[int, float] = {}
@@ -92,11 +95,19 @@ def begin(adapters: dict[str, Callable[[Any], None]]) -> None:
 
 def restore() -> None:
     if unreplaced:
-        native.give_up(b"it was interrupted as it seeded a generator")
+        native.give_up(b"it was interrupted as it seeded a generator or wrote a log line")
     for step in undo_steps:
         step()
     for generator in list(unseeded.values()):
-        is_unseeded(generator)
+        if not is_unseeded(generator):
+            del unseeded[id(generator)]
+
+
+def undo_at_fork(step: Callable[[], object]) -> None:
+    """Steps run in reverse order. One may run twice."""
+    undo_steps.insert(0, step)
+    if not native.is_template():
+        step()
 
 
 def fill(log_stream: str) -> None:
@@ -107,7 +118,13 @@ def fill(log_stream: str) -> None:
         Generator.seed(generator)
     for step in after_fork_steps:
         step()
-    for hidden, make in pending:
+    fill_pending()
+
+
+def fill_pending() -> None:
+    global filled_count
+    for hidden, make in pending[filled_count:]:
+        filled_count += 1
         value = make()
         # A datetime that has no zone is allocated without that field.
         is_short = type(value) not in HEADERS and value.tzinfo is None
@@ -116,10 +133,12 @@ def fill(log_stream: str) -> None:
 
 
 def defer(sample: object, make: Callable[[], object]) -> Any:
-    """A sample of bytes or text must be new, and have the value's length."""
+    """A sample of bytes or text must be new, and have the value's length. Once the watch has ended, nothing is deferred."""
     hidden = native.hide(sample, HEADERS.get(type(sample), DATETIME_HEADER), sample.__sizeof__())
     if hidden is not NotImplemented:
         pending.append((hidden, make))
+        if not native.is_template():
+            fill_pending()
     return hidden
 
 
@@ -139,6 +158,7 @@ def draw_below(limit: int) -> int:
 def defer_clock(clock: Callable[[], object], sample: object) -> None:
     def read(module: object) -> object:
         if sys._getframe(1).f_code in undated:
+            undated.clear()
             return sample
         reading = defer(sample, clock)
         if clock is read_clock:
@@ -251,15 +271,11 @@ def defer_log_stream() -> None:
     raw = environment._data[LOG_STREAM] = defer(bytes(length), lambda: clones_log_stream.encode())
     text = defer_text(length, lambda: clones_log_stream)
     environment.decodevalue = lambda value: text if value is raw else decode(value)
-    undo_steps.append(lambda: setattr(environment, "decodevalue", decode))
+    undo_at_fork(lambda: setattr(environment, "decodevalue", decode))
 
 
 def is_unseeded(generator: Any) -> bool:
-    # While it is not listed, `getstate` is the real one.
-    if unseeded.pop(id(generator), None) is None or Generator.getstate(generator) != PLACEHOLDER_STATE:
-        return False
-    unseeded[id(generator)] = generator
-    return True
+    return id(generator) in unseeded and Generator.getstate(generator) == PLACEHOLDER_STATE
 
 
 def defer_generators() -> None:
@@ -268,12 +284,12 @@ def defer_generators() -> None:
     def seed(generator: Any, value: object = None) -> object:
         if value is not None or len(unseeded) >= MAX_UNSEEDED:
             return NotImplemented
-        Generator.__init__(generator, PLACEHOLDER_SEED)
         unseeded[id(generator)] = generator
+        Generator.__init__(generator, PLACEHOLDER_SEED)
         return None
 
     def fork_if_unseeded(generator: object, *arguments: object) -> object:
-        if is_unseeded(generator):
+        if sys._getframe(1).f_code is not is_unseeded.__code__ and is_unseeded(generator):
             native.fork("draws random values")
         return NotImplemented
 
@@ -303,7 +319,7 @@ def divert(function: Any, stand_in: Callable[..., object]) -> Callable[..., Any]
     original: Callable[..., Any] = type(function)(code, function.__globals__, None, function.__defaults__)
 
     def call(*arguments: object) -> object:
-        result = stand_in(*arguments) if function.__code__ is not code else NotImplemented
+        result = stand_in(*arguments) if native.is_template() else NotImplemented
         return original(*arguments) if result is NotImplemented else result
 
     names = ", ".join(code.co_varnames[: code.co_argcount])
@@ -315,7 +331,7 @@ def divert(function: Any, stand_in: Callable[..., object]) -> Callable[..., Any]
         co_filename=code.co_filename,
         co_firstlineno=code.co_firstlineno,
     )
-    undo_steps.append(lambda: setattr(function, "__code__", code) if function.__code__ is body else None)
+    undo_at_fork(lambda: setattr(function, "__code__", code) if function.__code__ is body else None)
     return original
 
 
@@ -396,12 +412,19 @@ def keep_unspecialized(code: CodeType) -> None:
     """From Python 3.12 on, a `+` that has run twice avoids the slot that `defer_concat` stands in for."""
     if not (monitoring := getattr(sys, "monitoring", None)):
         return
+
+    def set_events(events: int) -> None:
+        try:
+            monitoring.set_local_events(MONITORING_TOOL, code, events)
+        except ValueError:
+            pass  # The fork has come, and has freed the tool.
+
     if not monitoring.get_tool(MONITORING_TOOL):
         monitoring.use_tool_id(MONITORING_TOOL, "lanternfish")
-        undo_steps.append(lambda: monitoring.free_tool_id(MONITORING_TOOL))
+        undo_at_fork(lambda: monitoring.free_tool_id(MONITORING_TOOL))
     if monitoring.get_tool(MONITORING_TOOL) == "lanternfish" and code.co_name != "<module>":
-        monitoring.set_local_events(MONITORING_TOOL, code, monitoring.events.INSTRUCTION)
-        undo_steps.insert(0, lambda: monitoring.set_local_events(MONITORING_TOOL, code, 0))
+        undo_at_fork(lambda: set_events(0))
+        set_events(monitoring.events.INSTRUCTION)
 
 
 def adapt_datetime(module: Any) -> None:
@@ -419,6 +442,8 @@ def adapt_datetime(module: Any) -> None:
 
 
 def adapt_multiprocessing(process: Any) -> None:
+    if is_first_authkey not in unreplaced:
+        return
     settings, as_key = process._current_process._config, process.AuthenticationString
 
     def draw() -> bytes:
@@ -430,8 +455,7 @@ def adapt_multiprocessing(process: Any) -> None:
     if (key := defer(bytes(32), draw)) is NotImplemented:
         native.give_up(b"it has too many deferred values")
     settings["authkey"] = key
-    if is_first_authkey in unreplaced:
-        unreplaced.remove(is_first_authkey)
+    unreplaced.remove(is_first_authkey)
 
 
 # By the name of a standard module.

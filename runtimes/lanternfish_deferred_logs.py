@@ -6,7 +6,7 @@ import sys
 from time import gmtime, strftime, time, time_ns
 
 import _lanternfish_exact as native
-from lanternfish_deferred import began, defer, defer_text, divert, pending, undated
+from lanternfish_deferred import began, defer, defer_text, divert, pending, undated, unreplaced
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -29,37 +29,39 @@ def defer_records(logging: Any) -> None:
     """A record's times are deferred. Many records are made only to be dropped, and the next one then takes their values."""
     kind, start = logging.LogRecord, logging._startTime
     per_second = 1e9 if type(start) is int else 1
-    first = -1
+    latest: list[Any] = []
     counts_if_dropped: list[int] = []
 
     def count_references() -> list[int]:
-        return [sys.getrefcount(hidden) for hidden, _ in pending[first : first + 3]]
+        return [sys.getrefcount(hidden) for hidden in latest]
 
-    def defer_times() -> bool:
-        nonlocal first, counts_if_dropped
-        if first == len(pending) - 3 and count_references() == counts_if_dropped:
-            return True
-        first, created = len(pending), defer(0.5, time)
-        defer(0.5, lambda: float(int(created % 1 * 1000)))
-        defer(0.5, lambda: (created - start / per_second) * 1000)
-        counts_if_dropped = count_references()
-        return len(counts_if_dropped) == 3
+    def defer_times() -> list[Any]:
+        if not (latest and pending[-1][0] is latest[-1] and count_references() == counts_if_dropped):
+            latest[:] = (
+                created := defer(0.5, time),
+                defer(0.5, lambda: float(int(created % 1 * 1000))),
+                defer(0.5, lambda: (created - start / per_second) * 1000),
+            )
+            counts_if_dropped[:] = count_references()
+        return latest.copy()
 
     def make_record(record: Any, *arguments: object) -> object:
         has_real_clock = (
             logging.time.time,
             logging.time.time_ns,
         ) == (time, time_ns) and logging._startTime is start
-        if type(record) is not kind or not has_real_clock or not defer_times():
+        if type(record) is not kind or not has_real_clock:
             return NotImplemented
-        times = [hidden for hidden, _ in pending[first:]]
+        times = defer_times()
+        if any(it is NotImplemented for it in times):
+            return NotImplemented
         undated.append(original.__code__)
         logging._startTime = 0
         try:
             original(record, *arguments)
         finally:
             logging._startTime = start
-            undated.pop()
+            undated.clear()
         record.created, record.msecs, record.relativeCreated = times
         return None
 
@@ -83,6 +85,15 @@ def defer_lines(logging: Any, own_handler: Any) -> None:
         native.replace_output(PLACEHOLDER, seconds)
         return seconds
 
+    def try_to_hold(line: str) -> bool:
+        unreplaced.append(try_to_hold)
+        try:
+            if can_hold := native.can_hold_output(4 * len(line) + OUTPUT_MARGIN):
+                write(line)
+        finally:
+            unreplaced.remove(try_to_hold)
+        return bool(can_hold)
+
     def emit(handler: Any, record: Any) -> object:
         if handler is not own_handler or not native.is_hidden(record.created) or setup() != usual_setup:
             return NotImplemented
@@ -93,10 +104,9 @@ def defer_lines(logging: Any, own_handler: Any) -> None:
         times, record.created, record.msecs = (record.created, record.msecs), PLACEHOLDER_S, 0
         try:
             line = handler.format(record)
-            if not native.can_hold_output(4 * len(line) + OUTPUT_MARGIN):
+            if not try_to_hold(line):
                 native.fork("prints a lot")
-                line = line.replace(PLACEHOLDER, stamps[0])
-            write(line)
+                write(line.replace(PLACEHOLDER, stamps[0]))
         except RecursionError:
             raise
         except Exception:

@@ -143,6 +143,8 @@ static PyObject *fill(PyObject *self, PyObject *arguments) {
 
 static PyObject *is_hidden(PyObject *self, PyObject *object) { return PyLong_FromSsize_t(watch_is_hiding(object)); }
 
+static PyObject *is_template(PyObject *self, PyObject *arguments) { return PyLong_FromSsize_t(is_watching); }
+
 static PyObject *can_hold_output(PyObject *self, PyObject *length) {
   return PyLong_FromSsize_t(watch_can_hold_output(PyLong_AsLong(length)));
 }
@@ -166,8 +168,9 @@ static struct hook {
 static size_t hook_count;
 
 // Returns what a stand-in has returned, or NULL if the real function is to be called. One that fails ends the watch.
+// The fork may have come in the middle of the stand-in. What it has made was then meant for a template, and is dropped.
 static PyObject *take_result(PyObject *result) {
-  if (result == &_Py_NotImplementedStruct) return Py_DecRef(result), NULL;
+  if (result && (result == &_Py_NotImplementedStruct || !is_watching)) return Py_DecRef(result), NULL;
   if (!result) PyErr_Clear(), watch_fork("calls a built-in function in an unusual way");
   return result;
 }
@@ -180,10 +183,13 @@ static PyObject *call_hook(const struct hook *hook, void *self, void *second, vo
     PyObject *bound = PyMethod_New(hook->stand_in, self ? self : &_Py_NoneStruct);
     if (!bound) return NULL;
     bool has_keywords = hook->flags & METH_KEYWORDS;
+    // A finalizer must not find the stand-in's work half done, such as a generator with the template's seed.
+    bool was_enabled = is_watching && PyGC_Disable();
     result = take_result(hook->flags & METH_FASTCALL  ? PyObject_Vectorcall(bound, second, (size_t)third, has_keywords ? fourth : NULL)
                          : hook->flags & METH_VARARGS ? PyObject_Call(bound, second, has_keywords ? third : NULL)
                                                       : PyObject_Vectorcall(bound, &second, !!(hook->flags & METH_O), NULL));
     Py_DecRef(bound);
+    if (was_enabled) PyGC_Enable();
   }
   // In Python 3.11 any allocation may start a collection, whose finalizers must not read the clock unseen.
   bool has_paused_collector = is_discarding_readings && PyGC_Disable();
@@ -329,6 +335,7 @@ static PyMethodDef methods[] = {
     {"output_of", output_of, METH_VARARGS, NULL},
     {"fill", fill, METH_VARARGS, NULL},
     {"is_hidden", is_hidden, METH_O, NULL},
+    {"is_template", is_template, METH_VARARGS, NULL},
     {"can_hold_output", can_hold_output, METH_O, NULL},
     {"replace_output", replace_output, METH_VARARGS, NULL},
     {"intercept", intercept, METH_VARARGS, NULL},

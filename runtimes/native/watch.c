@@ -46,6 +46,8 @@ static volatile char is_diverting;
 // Pairs of pages, of which the second can't be touched. A long value takes the next pairs too.
 static char *arena;
 static int hidden_count;
+// Nothing would fill a value that is hidden after this.
+static bool has_ended;
 static char *vdso;
 static size_t vdso_bytes;
 static struct {
@@ -82,6 +84,7 @@ static void set_action(int signal, const struct kernel_action *action, struct ke
 
 static void end_watch(void) {
   is_diverting = is_watching = false;
+  has_ended = true;
   prctl(PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_OFF, 0, 0, 0);
   prctl(PR_SET_TSC, PR_TSC_ENABLE);
   mprotect(vdso, vdso_bytes, PROT_READ | PROT_EXEC);
@@ -167,7 +170,7 @@ static void on_fault(int signal, siginfo_t *info, void *context) {
 
 char *watch_hide(size_t size) {
   size_t pairs = (PAGE + size - 1) / (2 * PAGE) + 1;
-  if (hidden_count + pairs > MAX_HIDDEN_VALUES) return NULL;
+  if (has_ended || hidden_count + pairs > MAX_HIDDEN_VALUES) return NULL;
   char *visible = arena + 2 * PAGE * hidden_count;
   hidden_count += pairs;
   return mprotect(visible, PAGE, PROT_READ | PROT_WRITE) ? NULL : visible + PAGE;

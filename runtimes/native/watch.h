@@ -28,7 +28,7 @@ void watch_begin(const struct watch_runtime *);
 void watch_fork(const char *action);
 
 // Returns the address of whole pages, with room for `size` bytes, that can't be touched without ending the watch. The page
-// before that address can. Returns NULL when too many have been asked for.
+// before that address can. Returns NULL when too many have been asked for, or the watch has ended.
 #define WATCH_PAGE_BYTES 4096
 char *watch_hide(size_t size);
 bool watch_is_hiding(const void *address);

@@ -15,6 +15,8 @@
 //! After the bar comes how much must be shared, which keeps a case from passing by an early fork: `all`, `any`, or some text of
 //! the reason why the sharing ended, such as `app.py:2`.
 
+mod interrupted;
+
 use std::collections::HashSet;
 
 use model::Language;
@@ -46,6 +48,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         python_3_12_clones_are_like_fresh_processes,
         a_template_of_last_year_is_discarded
     ]);
+    trials.extend(interrupted::trials());
     trials
 }
 
