@@ -211,6 +211,7 @@ impl Owners {
                     Ok(Answer::Status(partitions)) => _ = self.statuses.send((node, partitions)),
                     Ok(Answer::TenantMetrics(ticket, figures)) => _ = self.figures.send((ticket, figures)),
                     Ok(Answer::KeyChecked { ticket, is_revoked }) => _ = self.checked_keys.send((ticket, is_revoked)),
+                    Ok(Answer::Machines(addresses)) => _ = model::learn_added_machines(&addresses),
                     Err(_closed) => return,
                 },
             }

@@ -263,7 +263,7 @@ impl Network {
             return Ok(Permit { destination, expires: None });
         }
         self.policy.check(wanted)?;
-        let expires = self.policy.needs_grant(wanted.ip()).then(|| self.ask_for_permit(wanted.ip()));
+        let expires = self.policy.needs_workers_permit(wanted.ip()).then(|| self.ask_for_permit(wanted.ip()));
         Ok(Permit { destination: wanted, expires: expires.transpose()? })
     }
 
@@ -285,7 +285,7 @@ impl Network {
 /// Leave to make one connection.
 struct Permit {
     destination: SocketAddr,
-    /// Only that for a private address does.
+    /// Only one from the worker does.
     expires: Option<Duration>,
 }
 

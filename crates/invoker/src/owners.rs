@@ -255,6 +255,7 @@ impl Owners {
                 | Response::AccountRevision(ticket, _)
                 | Response::Denied(ticket, _) => _ = state.answer(ticket, node, response),
                 Response::Held(ticket) => state.release_slot(ticket, true),
+                Response::Machines(addresses) => _ = model::learn_added_machines(&addresses),
                 Response::Watched(tenants) => self.tallies.borrow_mut().watch(tenants),
             }
         }

@@ -1,8 +1,9 @@
 //! Private networks, which a tenant's functions reach only if the operator has granted them.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::net::IpAddr;
-use std::sync::LazyLock;
+use std::sync::{LazyLock, RwLock};
 
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
@@ -22,6 +23,21 @@ static PRIVATE_RANGES: LazyLock<[IpNet; 7]> = LazyLock::new(|| {
 
 pub fn is_private(ip: IpAddr) -> bool {
     PRIVATE_RANGES.iter().any(|range| range.contains(&ip.to_canonical()))
+}
+
+/// The cluster's machines that this node has heard of since it started. Its topology may be older than they are.
+static ADDED_MACHINES: RwLock<BTreeSet<IpAddr>> = RwLock::new(BTreeSet::new());
+
+/// Returns whether any of them is news.
+pub fn learn_added_machines(addresses: &[IpAddr]) -> bool {
+    let mut known = ADDED_MACHINES.write().expect("nothing panics while holding it");
+    let before = known.len();
+    known.extend(addresses.iter().map(IpAddr::to_canonical));
+    known.len() > before
+}
+
+pub fn is_added_machine(ip: IpAddr) -> bool {
+    ADDED_MACHINES.read().expect("nothing panics while holding it").contains(&ip.to_canonical())
 }
 
 /// Those that one tenant has been granted, in order.

@@ -7,6 +7,7 @@ mod balancing;
 mod catch_up;
 mod gauges;
 mod links;
+mod machines;
 mod mailbox;
 mod node;
 mod routes;
@@ -71,7 +72,10 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
                 node.observe(catalog);
             }
             (role, stream) = listener.accept() => match role {
-                Role::Worker | Role::Frontend | Role::Dispatcher => link_threads.deal(stream),
+                Role::Worker | Role::Frontend | Role::Dispatcher => {
+                    machines::note(&stream);
+                    link_threads.deal(stream)
+                }
                 Role::Control => _ = spawn_local(sessions::control(node.clone(), stream)),
                 Role::Placement => _ = spawn_local(balancing.clone().listen(topology.clone(), stream)),
                 Role::Etcd | Role::Nats => {}

@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use wire::{Limits, Stream};
 
 use crate::links::{Input, Links};
+use crate::machines;
 use crate::node::Node;
 use crate::tuning::MAX_READ_IN_A_ROW;
 
@@ -18,7 +19,9 @@ const LIMITS: Limits = Limits { max_buffered_bytes: 32 << 20, silence: PLACEMENT
 
 pub async fn caller(links: &Links, topology: &Topology, stream: Stream) {
     let zone = topology.nodes.iter().find(|it| it.name == stream.peer().name).and_then(model::Node::zone_id);
+    let polls_queues = stream.peer().role == model::Role::Dispatcher;
     let (sender, mut receiver) = wire::link(stream, LIMITS);
+    let _announcing = polls_queues.then(|| machines::announce(&sender, Response::Machines));
     let caller = CallerId(links.next_id().0);
     links.callers.borrow_mut().insert(caller, sender);
     links.hear(Input::CallerJoined(caller, zone));
@@ -50,6 +53,7 @@ pub async fn worker(links: &Links, topology: &Topology, stream: Stream) {
     links.workers.borrow_mut().insert(link, sender.clone());
     links.hear(Input::WorkerJoined(link, hosts.clone()));
 
+    let _announcing = machines::announce(&sender, ToWorker::Machines);
     let mut told_version = None;
     let partitions: FxHashMap<HostId, PartitionId> =
         hosts.iter().map(|host| (host.id, host.partition)).collect();
@@ -82,6 +86,7 @@ pub async fn worker(links: &Links, topology: &Topology, stream: Stream) {
 
 pub async fn control(node: Rc<Node>, stream: Stream) {
     let (sender, mut receiver) = wire::link(stream, LIMITS);
+    let _announcing = machines::announce(&sender, Answer::Machines);
     while let Ok(query) = receiver.recv().await {
         match query {
             Query::Applied { partition, tenant, revision } => {

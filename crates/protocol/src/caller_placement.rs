@@ -72,6 +72,8 @@ pub enum Response {
     /// The acquire waits for a recount or a sandbox, and not for the owner's time, so it leaves the caller's window.
     Held(Ticket),
     AccountRevision(Ticket, Revision),
+    /// Addresses from which nodes have linked. They are closed to tenants.
+    Machines(Vec<std::net::IpAddr>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -121,6 +121,8 @@ pub enum Answer {
         version: VersionId,
         state: InitCheck,
     },
+    /// Addresses from which nodes have linked. They are closed to tenants.
+    Machines(Vec<std::net::IpAddr>),
 }
 
 /// How far the start of a version's first sandbox has got. One that fails is tried again, and only its log tells of that.

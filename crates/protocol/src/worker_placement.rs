@@ -197,6 +197,8 @@ pub enum ToWorker {
     /// The added images as of this revision, to be installed before a grant names them.
     Images(Revision, Vec<(Runtime, Code)>),
     Presigned([u8; 32], Vec<String>),
+    /// Addresses from which nodes have linked. They are closed to tenants.
+    Machines(Vec<std::net::IpAddr>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -4,6 +4,7 @@
 //! end. So it is held under the sandbox's account, which counts it as the sandbox's, limits it, and ends with the sandbox.
 
 use std::collections::HashMap;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use init::AccountKey;
@@ -23,6 +24,10 @@ pub struct Account {
 }
 
 impl Account {
+    pub fn has_run(&self) -> bool {
+        self.cgroup.runs.load(Ordering::Relaxed) > 0
+    }
+
     /// Runs `work`, which may use this much memory, until it or the sandbox ends. Returns false if that is over the limit.
     pub async fn hold(&self, bytes: u32, work: impl Future<Output = ()>) -> bool {
         let Ok(_permits) = self.allowance.try_acquire_many(bytes) else { return false };

@@ -87,7 +87,11 @@ impl NetworkGrants {
         let id = cgroup.id()?;
         self.lock().clients.insert(id, client);
         loop {
-            let answered = self.has_answer.notified();
+            let (answered, is_closed) =
+                (self.has_answer.notified(), self.policy.is_added_machine(destination));
+            if is_closed || !self.policy.needs_grant(destination) {
+                return Ok(!is_closed);
+            }
             {
                 let mut state = self.lock();
                 let lease = state.leases.entry(tenant).or_default();
@@ -121,6 +125,13 @@ impl NetworkGrants {
         self.has_answer.notify_waiters();
     }
 
+    /// Closes these machines to functions, and ends any connections that were made before they joined.
+    pub fn hear_of_machines(&self, addresses: &[IpAddr]) {
+        if model::learn_added_machines(addresses) {
+            self.lock().sweep_until = Some(now() + PERMIT_LIFETIME);
+        }
+    }
+
     /// Ends the connections that are no longer granted. It never returns.
     pub async fn enforce(self: Arc<Self>) {
         let mut swept_at = now();
@@ -145,15 +156,16 @@ impl NetworkGrants {
         let diag = sock_diag::open()?;
         let (mut connected, mut killed) = (HashSet::new(), HashSet::new());
         for socket in sock_diag::list(&diag, libc::IPPROTO_TCP)? {
-            let Some(peer) = socket.peer().filter(|peer| self.policy.needs_grant(peer.ip())) else {
+            let Some(peer) = socket.peer().filter(|peer| self.policy.needs_workers_permit(peer.ip())) else {
                 continue;
             };
             let state = self.lock();
             let Some(client) = state.clients.get(&socket.cgroup_id) else { continue };
             connected.insert(socket.cgroup_id);
             let is_granted = |lease: &Lease| self.policy.is_granted(peer.ip(), &lease.networks);
-            if state.leases.get(&client.tenant).is_some_and(is_granted)
-                || self.policy.name_servers.contains(&peer)
+            let is_open = !self.policy.needs_grant(peer.ip())
+                || state.leases.get(&client.tenant).is_some_and(is_granted);
+            if is_open && !self.policy.is_added_machine(peer.ip()) || self.policy.name_servers.contains(&peer)
             {
                 continue;
             }

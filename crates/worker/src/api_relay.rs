@@ -22,10 +22,12 @@ use sandbox::{Account, Accounts, Greeting, Machine, NetworkGrants, thread_share}
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional_with_sizes};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
+use tokio_util::io::{InspectReader, InspectWriter};
 use wire::{Identity, Stream};
 
 use crate::descriptors::Quota;
 use crate::frontend_watch::FrontendWatch;
+use crate::relayed_connections::{Connection, Connections};
 
 /// The size of each of a connection's four socket buffers. The kernel would otherwise let them grow to megabytes.
 const BUFFER_BYTES: usize = 64 << 10;
@@ -35,6 +37,9 @@ const OWNER_TIMEOUT: Duration = Duration::from_secs(1);
 /// The next front-end is tried as well if one has not answered in this time.
 const ATTEMPT_INTERVAL: Duration = Duration::from_millis(200);
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Inits' questions are brief. So many take files from the worker's reserve, and need no room among a tenant's calls.
+const QUESTIONS: FairShare = FairShare { capacity: 32, guaranteed: 2 };
 
 pub type Frontends = Arc<Mutex<BTreeSet<SocketAddr>>>;
 
@@ -59,7 +64,8 @@ pub fn start(
             watch: FrontendWatch::default(),
             accounts,
             grants,
-            connections: Quota::new(share),
+            connections: Connections::new(share),
+            questions: Quota::new(QUESTIONS),
         });
         loop {
             match listener.accept().await {
@@ -78,7 +84,8 @@ struct Relay {
     watch: FrontendWatch,
     accounts: Accounts,
     grants: Arc<NetworkGrants>,
-    connections: Quota,
+    connections: Connections,
+    questions: Quota,
 }
 
 impl Relay {
@@ -91,20 +98,25 @@ impl Relay {
         let Greeting { key, private_address } = Greeting::decode(greeting);
         let Some(account) = self.accounts.find(&key) else { return };
         let tenant = account.function.tenant;
-        let work = async {
-            match private_address {
-                Some(address) => self.answer(sandbox, &account, address).await,
-                None => self.copy(sandbox, &account.function).await,
+        let is_admitted = match private_address {
+            Some(address) => {
+                let permit = async { self.questions.take(tenant).or_else(|| self.connections.take(tenant)) };
+                match thread_share(tenant).run(permit).await {
+                    Some(_permit) => work_for(&account, self.answer(sandbox, &account, address)).await,
+                    None => false,
+                }
             }
-        };
-        let in_turn = async {
-            if let Err(error) = thread_share(tenant).run(work).await {
-                tracing::debug!(%tenant, %error, "an init's connection failed");
+            None => {
+                let watched = account.clone();
+                let open = async { self.connections.open(tenant, move || watched.has_run()) };
+                match thread_share(tenant).run(open).await {
+                    Some(connection) => tokio::select! {
+                        is_admitted = work_for(&account, self.copy(sandbox, &account.function, &connection)) => is_admitted,
+                        () = connection.evicted() => true,
+                    },
+                    None => false,
+                }
             }
-        };
-        let is_admitted = match self.connections.take(tenant) {
-            Some(_permit) => account.hold(4 * BUFFER_BYTES as u32, in_turn).await,
-            None => false,
         };
         metrics::counter!("lanternfish_api_connections_refused_total").increment((!is_admitted).into());
     }
@@ -114,7 +126,12 @@ impl Relay {
         init.write_u8(is_permitted.into()).await
     }
 
-    async fn copy(&self, mut sandbox: TcpStream, caller: &CallingFunction) -> io::Result<()> {
+    async fn copy(
+        &self,
+        mut sandbox: TcpStream,
+        caller: &CallingFunction,
+        connection: &Connection,
+    ) -> io::Result<()> {
         // The function's `connect` returns when its init has read this.
         sandbox.write_u8(0).await?;
         // A connection that never carries a request costs no handshake, and takes none of a front-end's.
@@ -126,6 +143,8 @@ impl Relay {
         let greeting = serde_json::to_vec(caller)?;
         let length = u16::try_from(greeting.len()).map_err(io::Error::other)?;
         frontend.write_all(&[&length.to_be_bytes(), &greeting[..]].concat()).await?;
+        let sandbox = InspectReader::new(sandbox, |_| connection.note_request());
+        let mut sandbox = InspectWriter::new(sandbox, |_| connection.note_response());
         let copy =
             copy_bidirectional_with_sizes(&mut sandbox, &mut frontend, BUFFER_BYTES / 2, BUFFER_BYTES / 2);
         tokio::select! {
@@ -152,6 +171,17 @@ impl Relay {
         }
         Ok(select_ok((0..).zip(frontends).map(|each| Box::pin(attempt(each)))).await?.0)
     }
+}
+
+/// Returns false if the sandbox has no memory for another connection.
+async fn work_for(account: &Account, work: impl Future<Output = io::Result<()>>) -> bool {
+    let tenant = account.function.tenant;
+    let in_turn = async {
+        if let Err(error) = thread_share(tenant).run(work).await {
+            tracing::debug!(%tenant, %error, "an init's connection failed");
+        }
+    };
+    account.hold(4 * BUFFER_BYTES as u32, in_turn).await
 }
 
 fn limit_buffers(socket: impl AsFd) -> io::Result<()> {

@@ -15,6 +15,7 @@ mod outlet;
 mod payloads;
 mod permits;
 mod pids;
+mod relayed_connections;
 mod run;
 mod run_queue;
 mod runtimes;

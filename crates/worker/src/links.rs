@@ -94,6 +94,9 @@ async fn follow<B: Backend>(
                     grants.hear(stamp.into(), granted);
                 }
             }
+            Ok(ToWorker::Machines(addresses)) => {
+                _ = worker.backend.network_grants().map(|it| it.hear_of_machines(&addresses))
+            }
             Ok(ToWorker::ClusterVersion(version)) => wire::learn_cluster_version(version),
             Err(error) => break error,
         }

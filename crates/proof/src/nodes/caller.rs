@@ -197,7 +197,8 @@ impl World {
             Response::Authorized(..)
             | Response::Terms(..)
             | Response::AccountRevision(..)
-            | Response::Watched(_) => {}
+            | Response::Watched(_)
+            | Response::Machines(_) => {}
             Response::Denied(ticket, denial) => {
                 self.judge.denied(ticket, port.peer);
                 self.answer(node, ticket, asked, CallEvent::Denied(denial));

@@ -1,0 +1,52 @@
+//! Tells the nodes that connect on tenants' behalf where the cluster's machines are.
+//!
+//! A machine is added without a restart of the others, so their topologies lack it. But its nodes link to every placement node.
+
+use std::net::IpAddr;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use model::{LinkMessage, ProtocolVersion};
+use tokio::sync::watch;
+use tokio::task::spawn_local;
+use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
+use wire::{Sender, Stream};
+
+const ANNOUNCED_FROM: ProtocolVersion = ProtocolVersion(11);
+/// When this node starts, all machines link at once. Each peer then gets a few long messages, and not one for each machine.
+const MIN_INTERVAL: Duration = Duration::from_millis(100);
+
+/// In the order in which they first linked.
+static MACHINES: LazyLock<watch::Sender<Vec<IpAddr>>> = LazyLock::new(Default::default);
+
+/// It goes by the link's source, so a node can't close an address that is not its own.
+pub fn note(stream: &Stream) {
+    let Ok(peer) = stream.socket().peer_addr() else { return };
+    MACHINES.send_if_modified(|known| {
+        let is_new = !known.contains(&peer.ip());
+        known.extend(is_new.then(|| peer.ip()));
+        is_new
+    });
+}
+
+/// Keeps the peer informed until the result is dropped.
+pub fn announce<M: LinkMessage + 'static>(
+    link: &Sender<M>,
+    message: fn(Vec<IpAddr>) -> M,
+) -> Option<AbortOnDropHandle<()>> {
+    let (link, mut machines) =
+        (Some(link).filter(|it| it.version() >= ANNOUNCED_FROM)?.clone(), MACHINES.subscribe());
+    Some(AbortOnDropHandle::new(spawn_local(async move {
+        let mut told = 0;
+        loop {
+            let Ok(news) = machines.wait_for(|all| all.len() > told).await.map(|all| all[told..].to_vec())
+            else {
+                return;
+            };
+            told += news.len();
+            link.send(&message(news));
+            sleep(MIN_INTERVAL).await;
+        }
+    })))
+}
