@@ -1,4 +1,4 @@
-//! What a front-end needs of the catalog to let invokes in, on its own disk, so that it can start while etcd is down.
+//! What a front-end needs of the catalog to let invokes in and serve functions' calls, on its own disk, so that it can start while etcd is down.
 //!
 //! The copy may be of any age, or from before a restore. So it is given revision 0, which has the owner check every key and
 //! URL that is found in it (rule 9).
@@ -33,9 +33,12 @@ struct Saved {
     accounts: Vec<(Tenant, Option<Home>, Vec<Function>)>,
     #[serde(default)]
     domains: BTreeMap<String, TenantId>,
-    /// Roles, their policies, and domains' certificates.
+    /// Roles, their policies, and secrets.
     #[serde(default)]
     resources: BTreeMap<TenantId, Resources>,
+    /// By these an owner can show that an account's copy is current. A copy without them has no secrets but certificates.
+    #[serde(default)]
+    account_revisions: BTreeMap<TenantId, Revision>,
 }
 
 impl Saved {
@@ -64,18 +67,18 @@ impl Saved {
             let functions = account.functions.values().filter(|it| {
                 has_roles || it.versions().any(|version| rights(version).1.is_some()) || !it.urls.is_empty()
             });
-            let Tenant { id, partition, log, .. } = account.tenant;
+            let Tenant { id, partition, log, is_suspended, generations, .. } = account.tenant;
             (
-                Tenant { id, partition, log, ..Tenant::default() },
+                Tenant { id, partition, log, is_suspended, generations, ..Tenant::default() },
                 account.moved.clone(),
                 functions.map(for_urls).collect(),
             )
         };
-        let roles = |account: &Arc<Account>| {
+        let resources = |account: &Arc<Account>| {
             let mut resources = account.resources.clone();
-            resources.retain(|_, it| match &**it {
-                Resource::StoredSecret(secret) => secret.name.starts_with(model::CERTIFICATE_PREFIX),
-                other => matches!(other, Resource::IamRole(_) | Resource::IamPolicy(_)),
+            resources.retain(|_, it| {
+                use Resource::*;
+                matches!(**it, IamRole(_) | IamPolicy(_) | StoredSecret(_) | SecretValue(_))
             });
             (account.tenant.id, resources)
         };
@@ -85,8 +88,9 @@ impl Saved {
                 .accounts
                 .values()
                 .filter(|account| !account.resources.is_empty())
-                .map(roles)
+                .map(resources)
                 .collect(),
+            account_revisions: catalog.account_revisions.clone().into_iter().collect(),
             keys: catalog.keys.iter().map(|(id, key)| (id.clone(), key.clone())).collect(),
             accounts: catalog.accounts.values().map(account).collect(),
         }
@@ -99,7 +103,7 @@ fn rights(version: &Version) -> (&str, &Option<model::FunctionPatterns>) {
 
 pub(crate) fn read(config: &NodeConfig) -> Result<Catalog> {
     let sealed = fs::read(config.data_dir.join(FILE)).context("reading the saved catalog")?;
-    let Saved { keys, accounts, domains, resources } =
+    let Saved { keys, accounts, domains, resources, account_revisions } =
         decode(&Seal::load(&config.credentials_dir)?.open(FILE, &sealed)?)?;
     let account = |(tenant, moved, functions): (Tenant, _, Vec<Function>)| {
         let functions = functions.into_iter().map(|it| (it.name.clone(), Arc::new(it))).collect();
@@ -108,7 +112,8 @@ pub(crate) fn read(config: &NodeConfig) -> Result<Catalog> {
     };
     let accounts = accounts.into_iter().map(account).collect();
     let (keys, domains) = (keys.into_iter().collect(), domains.into_iter().collect());
-    Ok(Catalog { revision: Revision(0), keys, accounts, domains, ..Catalog::default() })
+    let account_revisions = account_revisions.into_iter().collect();
+    Ok(Catalog { revision: Revision(0), account_revisions, keys, accounts, domains, ..Catalog::default() })
 }
 
 /// Keeps the copy up to date, on a thread of its own. A disk that fails or hangs only leaves it old.

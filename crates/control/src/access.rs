@@ -11,7 +11,7 @@ use axum::http::Method;
 use axum::middleware::Next;
 use axum::response::Response;
 use model::KeyAction::{Deploy, Read};
-use model::{Function, FunctionName, KeyAction, KeyScope};
+use model::{FunctionName, KeyAction, KeyScope};
 
 use crate::Control;
 use crate::error::Result;
@@ -147,17 +147,6 @@ fn check(need: Option<Need>) -> Result<()> {
 
 pub fn check_function(name: &str) -> Result<()> {
     require(|scope| scope.functions.covers(name))
-}
-
-/// For a change to `$LATEST`. A limited key's code must not do more than the key, unless someone else has given the function a
-/// role: without one it could invoke anything. Any other key lifts that if it `replaces` the role, or the code where there is none.
-pub fn bound(function: &mut Function, was_given_role: bool, replaces: bool) {
-    let boundary = &mut Arc::make_mut(&mut Arc::make_mut(&mut function.latest).integrations).boundary;
-    match scope() {
-        Some(scope) if boundary.is_some() || !was_given_role => *boundary = Some(scope.functions),
-        None if replaces => *boundary = None,
-        _ => {}
-    }
 }
 
 /// For a list, which leaves out what the key may not see.

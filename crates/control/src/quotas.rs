@@ -13,7 +13,7 @@ use blobs::unused_code_lifetime;
 use bucket::Bucket;
 use catalog::{Change, Mirror};
 use fairness::DynamicThreshold;
-use model::{Account, Catalog, Code, QuotaUsage, RateUsage, Settings};
+use model::{Account, Catalog, Code, Generations, QuotaUsage, RateUsage, Settings};
 use wire::unix_ms;
 
 use crate::error::{Error, Result, within_quota};
@@ -169,6 +169,9 @@ impl Quotas {
         }
 
         new.tenant.usage = usage;
+        if catalog.version >= Generations::COUNTED_FROM {
+            new.tenant.generations.count(&before, &after);
+        }
         change.set_tenant(&new.tenant);
         Ok(Metered { change, delay: for_changes.max(for_bytes) })
     }

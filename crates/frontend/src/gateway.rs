@@ -23,6 +23,7 @@ use crate::admission::{Holder, count_shed};
 use crate::auth::{self, Caller, Keys};
 use crate::body::{Download, Incoming, Upload};
 use crate::directory::Directory;
+use crate::function_rights::{RightsLookup, Turns};
 use crate::invoke::{self, Invokes, Order, Sender};
 use crate::links::Links;
 use crate::proxy::Proxy;
@@ -45,6 +46,7 @@ pub struct Gateway {
     pub(crate) directory: Directory,
     pub(crate) keys: Keys,
     invokes: Invokes,
+    rights_turns: Turns,
     pub(crate) proxy: Proxy,
 }
 
@@ -66,6 +68,7 @@ impl Gateway {
             directory: Directory::new(mirror),
             keys: Keys::new(&config.topology.region),
             invokes: Invokes::new(config, Links::new(config, &identity, link_thread), events),
+            rights_turns: Turns::default(),
             proxy: Proxy::new(config, &identity),
             identity,
         })
@@ -266,16 +269,21 @@ impl Gateway {
         let _running = upload.admit(Holder::Known(principal))?;
         let (body, _) = upload.read(route.body_limit().min(model::limits::SYNC_REQUEST_BYTES)).await?;
         let region = &self.keys.region;
+        let Self { directory, invokes, rights_turns: turns, .. } = self;
+        let lookup = RightsLookup { caller: function, directory, links: &invokes.invoker, turns };
         if let Some(operation) = function_secrets::operation(request) {
-            let answer = function_secrets::serve(function, &self.directory, region, operation, &body).await;
-            return answer.map(Received::Answered).map_err(secrets::in_own_terms);
+            let answer = async {
+                function_secrets::serve(lookup.for_secrets().await?, region, operation, &body).await
+            };
+            return answer.await.map(Received::Answered).map_err(secrets::in_own_terms);
         }
+        let mut pass = AuthContext::default();
         if let Route::Invoke { function: callee } | Route::StreamedInvoke { function: callee } = route {
             let callee = route::target(callee, request.query(), function.tenant, region)?;
             let arn = model::function_arn(region, callee.tenant, &callee.function, callee.qualifier);
-            calling_function::check_may_invoke(function, &self.directory, &arn).await?;
+            pass = lookup.pass_to_invoke(&arn).await?;
         }
-        let sender = Sender { account, pass: AuthContext::default(), function: Some(function.name.clone()) };
+        let sender = Sender { account, pass, function: Some(function.name.clone()) };
         self.invoke(sender, route, request, request_id, body, upload).await
     }
 

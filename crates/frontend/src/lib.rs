@@ -14,6 +14,7 @@ mod console;
 mod directory;
 mod error;
 mod foreign_errors;
+mod function_rights;
 mod function_secrets;
 mod gateway;
 mod invoke;

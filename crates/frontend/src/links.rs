@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use invoker::{Invoker, LinkThread, SharedInvoker, StreamSender};
 use model::{
-    Answer, AuthContext, Authorized, Invocation, InvokeError, NodeConfig, PartitionId, Role, Target,
+    Answer, AuthContext, Authorized, Invocation, InvokeError, NodeConfig, PartitionId, Revision, Role,
+    Target, TenantId,
 };
 use wire::Identity;
 
@@ -61,6 +62,18 @@ impl Links {
             Self::Shared(it) => {
                 it.invoke(partition, target, pass, invocation, stream, arrived, timeout_hint).right_future()
             }
+        }
+    }
+
+    /// See [`Invoker::account_revision`].
+    pub async fn account_revision(
+        &self,
+        partition: PartitionId,
+        tenant: TenantId,
+    ) -> Result<Revision, InvokeError> {
+        match self {
+            Self::Own(invoker) => invoker.account_revision(partition, tenant).await,
+            Self::Shared(invoker) => invoker.account_revision(partition, tenant).await,
         }
     }
 

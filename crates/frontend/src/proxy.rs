@@ -1,6 +1,7 @@
 //! Passes management calls to a control node that is alive, a fair few for each tenant at a time.
 
 use std::cell::{Cell, RefCell};
+use std::io;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::rc::{Rc, Weak};
@@ -33,6 +34,10 @@ const MAX_WAIT: Duration = Duration::from_secs(10);
 const HEDGE_AFTER: Duration = Duration::from_millis(100);
 const FIND_WITHIN: Duration = Duration::from_secs(5);
 const ANSWER_WITHIN: Duration = Duration::from_secs(45);
+/// While a call waits for a node, the node is probed, and then the call is given up, after so many intervals with no answer of any kind.
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+const SILENT_INTERVALS_BEFORE_PROBE: u32 = 4;
+const MAX_SILENT_INTERVALS: u32 = 13;
 const LARGEST_ANSWER_BYTES: usize = limits::ZIP_BYTES as usize;
 
 /// The headers of an answer that apply only to our connection with the control node.
@@ -64,6 +69,9 @@ struct Control {
     idle: RefCell<Vec<Channel>>,
     /// While it owes a sign of life, it is asked last.
     is_late: Cell<bool>,
+    /// All the calls that wait for it share one probe.
+    is_being_probed: Cell<bool>,
+    answers: Cell<u64>,
 }
 
 impl Proxy {
@@ -74,6 +82,8 @@ impl Proxy {
                 address,
                 idle: RefCell::default(),
                 is_late: false.into(),
+                is_being_probed: false.into(),
+                answers: 0.into(),
             })
         };
         Self {
@@ -142,7 +152,11 @@ impl Proxy {
                     )
                 })?;
             outgoing.headers_mut().insert(WAITED_HEADER, (arrived.elapsed().as_millis() as u64).into());
-            let answer = exchange(&mut channel, outgoing.clone()).await;
+            let answer = tokio::select! {
+                biased;
+                answer = exchange(&mut channel, outgoing.clone(), &self.controls[index].answers) => answer,
+                () = self.controls[index].until_silent() => Err(anyhow!("it has gone silent")),
+            };
             if answer.is_ok() {
                 self.controls[index].keep(channel);
             }
@@ -223,6 +237,36 @@ impl Control {
         finished.await?
     }
 
+    /// A machine that loses power closes no connection. Intervals are counted, and not time, so that a pause of this node
+    /// does not pass for the other's silence.
+    async fn until_silent(self: &Rc<Self>) {
+        let mut silent_intervals = 0;
+        while silent_intervals < MAX_SILENT_INTERVALS {
+            let answered = self.answers.get();
+            sleep(PROBE_INTERVAL).await;
+            silent_intervals = if self.answers.get() == answered { silent_intervals + 1 } else { 0 };
+            if silent_intervals >= SILENT_INTERVALS_BEFORE_PROBE && !self.is_being_probed.replace(true) {
+                tokio::task::spawn_local(self.clone().probe());
+            }
+        }
+    }
+
+    async fn probe(self: Rc<Self>) {
+        let is_alive = match timeout(FIND_WITHIN, self.open()).await {
+            Ok(Ok(channel)) => {
+                self.keep(channel);
+                true
+            }
+            // A node that is stopping takes no connections, and still finishes its calls.
+            Ok(Err(error)) => error
+                .downcast_ref::<io::Error>()
+                .is_some_and(|it| it.kind() == io::ErrorKind::ConnectionRefused),
+            Err(_) => false,
+        };
+        self.answers.update(|count| count + u64::from(is_alive));
+        self.is_being_probed.set(false);
+    }
+
     fn keep(&self, channel: Channel) {
         let mut idle = self.idle.borrow_mut();
         if idle.len() < MAX_CALLS {
@@ -236,7 +280,7 @@ impl Control {
         let pooled = idle.borrow_mut().pop();
         if let Some(mut channel) = pooled {
             let probe = Request::options("/").header(header::HOST, "control").body(Full::default())?;
-            if exchange(&mut channel, probe).await.is_ok() && channel.ready().await.is_ok() {
+            if exchange(&mut channel, probe, &self.answers).await.is_ok() && channel.ready().await.is_ok() {
                 return Ok(channel);
             }
             idle.borrow_mut().clear();
@@ -260,17 +304,23 @@ pub fn forwarded(request: &NormalizedRequest) -> Result<Request<()>, ApiError> {
     head.body(()).map_err(|error| ApiError::invalid(format!("The request's URI can't be used: {error}")))
 }
 
-async fn exchange(channel: &mut Channel, request: Request<Full<Bytes>>) -> anyhow::Result<Response<Bytes>> {
+async fn exchange(
+    channel: &mut Channel,
+    request: Request<Full<Bytes>>,
+    answers: &Cell<u64>,
+) -> anyhow::Result<Response<Bytes>> {
     let answer = async {
         channel.ready().await?;
         let mut response = channel.send_request(request).await?;
         // This future is dropped when its client hangs up or its time is over. Control then gets no answer, and saves nothing.
         while response.headers().contains_key(STILL_WAITING_HEADER) {
+            answers.update(|count| count + 1);
             response.into_body().collect().await?;
             let yes = Request::post("/").header(header::HOST, "control").header(STILL_WAITING_HEADER, "yes");
             channel.ready().await?;
             response = channel.send_request(yes.body(Full::default())?).await?;
         }
+        answers.update(|count| count + 1);
         let (mut head, body) = response.into_parts();
         let body =
             Limited::new(body, LARGEST_ANSWER_BYTES).collect().await.map_err(|error| anyhow!(error))?;

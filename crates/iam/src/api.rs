@@ -97,12 +97,22 @@ impl Form {
 
     /// One page of `items`, which come in the order of their keys.
     pub(crate) fn page<K: AsRef<str>>(&self, field: &str, items: impl Iterator<Item = (K, Value)>) -> Result {
+        self.page_of(field, items, |_, described| described.clone())
+    }
+
+    /// Describes only the items that are on the page.
+    pub(crate) fn page_of<K: AsRef<str>, T>(
+        &self,
+        field: &str,
+        items: impl Iterator<Item = (K, T)>,
+        describe: impl Fn(&K, &T) -> Value,
+    ) -> Result {
         let most =
             self.get("MaxItems").unwrap_or("100").parse().ok().filter(|most| (1..=1000).contains(most));
         let most = most.ok_or_else(|| ApiError::malformed("MaxItems", "be from 1 to 1000"))?;
-        let mut rest = items.filter(|(key, _)| key.as_ref() > self.get("Marker").unwrap_or_default());
-        let (keys, page): (Vec<_>, Vec<_>) = rest.by_ref().take(most).unzip();
-        let marker = rest.next().and(keys.last()).map(K::as_ref);
+        let rest = items.filter(|(key, _)| key.as_ref() > self.get("Marker").unwrap_or_default());
+        let (page, last) = model::take_page(rest, most, |(key, item)| describe(key, item));
+        let marker = last.as_ref().map(|(key, _)| key.as_ref());
         Ok(json!({ field: page, "IsTruncated": marker.is_some(), "Marker": marker }))
     }
 }

@@ -5,7 +5,8 @@ use model::{ApiError, PolicyDocument, PolicyRule};
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
-use crate::{ENFORCED, matches};
+use crate::ENFORCED;
+use crate::wildcards::Text;
 
 /// AWS's limit for all of a role's inline policies, which leaves out white space.
 const MAX_DOCUMENT_CHARS: usize = 10_240;
@@ -81,8 +82,8 @@ fn rule(statement: &Statement) -> Result<Option<PolicyRule>, ApiError> {
     }
     let resources: Vec<_> = resources.iter().map(|it| completed(it)).collect();
     let covers = |action: &&str| {
-        let action = action.to_ascii_lowercase();
-        actions.iter().any(|pattern| matches(&pattern.to_ascii_lowercase(), &action)) != excludes_actions
+        let action = Text::new(&action.to_ascii_lowercase());
+        actions.iter().any(|pattern| action.fits(&pattern.to_ascii_lowercase())) != excludes_actions
     };
     let is_deny = statement.effect == Effect::Deny;
     let may_cover_logs = excludes_resources || resources.iter().any(|it| may_be_of_service(it, "logs"));
@@ -144,9 +145,10 @@ pub fn trusts(text: &str, service: &str) -> bool {
         let services = Texts::deserialize(&principal["Service"]);
         *principal == "*" || services.is_ok_and(|services| services.all().iter().any(|it| it == service))
     };
+    let assume = Text::new("sts:assumerole");
     let lets_assume = |statement: &&Statement| {
         either("Action", &statement.action, &statement.not_action).is_ok_and(|(actions, excludes)| {
-            actions.iter().any(|it| matches(&it.to_ascii_lowercase(), "sts:assumerole")) != excludes
+            actions.iter().any(|it| assume.fits(&it.to_ascii_lowercase())) != excludes
         })
     };
     let statements = statements(text).unwrap_or_default();

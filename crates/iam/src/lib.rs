@@ -8,10 +8,12 @@ mod policies;
 mod roles;
 #[cfg(test)]
 mod tests;
+mod wildcards;
 
 pub use api::{Form, Operation, operation};
 use model::{Account, ApiError, IamPolicy, IamRole, PolicyDocument, PolicyRule};
-use wildmatch::WildMatch;
+
+use crate::wildcards::Text;
 
 pub const INVOKE: &str = "lambda:InvokeFunction";
 pub const GET_SECRET: &str = "secretsmanager:GetSecretValue";
@@ -35,9 +37,10 @@ pub fn schedule_may_invoke(account: &Account, role_arn: &str, function_arn: &str
 /// nothing else.
 fn allows(account: &Account, role_arn: &str, service: &str, action: &str, resource: &str) -> bool {
     let Some(role) = role_with_arn(account, role_arn) else { return action == INVOKE };
+    let resource = Text::new(resource);
     let applies = |rule: &&PolicyRule| {
         rule.actions.iter().any(|it| it == action)
-            && rule.resources.iter().any(|it| matches(it, resource)) != rule.excludes_resources
+            && rule.resources.iter().any(|it| resource.fits(it)) != rule.excludes_resources
     };
     let allow = |documents: &mut dyn Iterator<Item = &PolicyDocument>| {
         let mut rules = documents.flat_map(|document| &document.rules).filter(applies).peekable();
@@ -47,6 +50,14 @@ fn allows(account: &Account, role_arn: &str, service: &str, action: &str, resour
     allow(&mut role.inline.values().chain(attached))
         && role.boundary.iter().all(|arn| allow(&mut document_of(account, arn).into_iter()))
         && document::trusts(&role.trust_policy, service)
+}
+
+/// How much of a role's policies one decision may have to read. The time that it takes is in proportion.
+pub fn bytes_per_decision(account: &Account, role_arn: &str) -> usize {
+    let Some(role) = role_with_arn(account, role_arn) else { return 0 };
+    let managed = role.attached.iter().chain(&role.boundary).filter_map(|arn| document_of(account, arn));
+    let documents = role.inline.values().chain(managed).filter(|it| !it.rules.is_empty());
+    role.trust_policy.len() + documents.map(|it| it.text.len()).sum::<usize>()
 }
 
 /// Also true of one that has been deleted, and is still named by a version or a schedule.
@@ -63,11 +74,6 @@ pub fn check_trusts(account: &Account, role_arn: &str, service: &str) -> Result<
     Err(ApiError::invalid(format!(
         "The role {role_arn} has been deleted, or its trust policy does not name {service}."
     )))
-}
-
-/// Whether `text` fits a pattern with `*` and `?`.
-fn matches(pattern: &str, text: &str) -> bool {
-    pattern == "*" || pattern == text || pattern.contains(['*', '?']) && WildMatch::new(pattern).matches(text)
 }
 
 /// A path is only a label, so a wrong one must not make a role pass for one that was never created.

@@ -96,7 +96,7 @@ fn list(account: &Account, form: &Form) -> Result {
         form.is_under_path(&it.entity) && (!is_only_attached || attached_to(account, arn).count() > 0)
     });
     all.sort_by(|a, b| a.0.cmp(&b.0));
-    form.page("Policies", all.iter().map(|(arn, policy)| (arn, describe(account, policy, arn))))
+    form.page_of("Policies", all.into_iter(), |arn, policy| describe(account, policy, arn))
 }
 
 fn add_version(policy: &mut IamPolicy, form: &Form) -> Result<()> {

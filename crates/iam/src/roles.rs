@@ -23,7 +23,7 @@ pub fn operation(name: &str) -> Option<Operation> {
         "GetRole" => Read(|account, form| Ok(json!({ "Role": describe(account, named(account, form)?) }))),
         "ListRoles" => Read(|account, form| {
             let roles = all(account).filter(|(_, role)| form.is_under_path(&role.entity));
-            form.page("Roles", roles.map(|(key, role)| (key, describe(account, role))))
+            form.page_of("Roles", roles, |_, role| describe(account, role))
         }),
         "UpdateRole" | "UpdateRoleDescription" => Change(|account, form| {
             edit(account, form, |role| configure(role, form))?;

@@ -18,7 +18,7 @@ pub use fairness::thread_cpu_time;
 use rustix::time::{ClockId, clock_gettime};
 pub use shared_memory::SharedMemory;
 pub use spool::Spool;
-pub use sys::{TcpAges, shorten_time_slice, tcp_ages};
+pub use sys::{TcpAges, TcpDelivery, shorten_time_slice, tcp_ages, tcp_delivery};
 
 /// The clock of every deadline here: `CLOCK_BOOTTIME`, which goes on while the machine is suspended.
 pub fn now() -> Duration {

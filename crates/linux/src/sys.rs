@@ -26,14 +26,30 @@ pub struct TcpAges {
 }
 
 pub fn tcp_ages(socket: RawFd) -> io::Result<TcpAges> {
+    let (info, age) = (tcp_info(socket)?, |ms: u32| Duration::from_millis(ms.into()));
+    Ok(TcpAges { received: age(info.tcpi_last_data_recv), sent: age(info.tcpi_last_data_sent) })
+}
+
+/// Of the bytes that have been written to a connection.
+#[derive(Default)]
+pub struct TcpDelivery {
+    pub acknowledged: u64,
+    pub unsent: u32,
+}
+
+pub fn tcp_delivery(socket: RawFd) -> io::Result<TcpDelivery> {
+    tcp_info(socket)
+        .map(|it| TcpDelivery { acknowledged: it.tcpi_bytes_acked, unsent: it.tcpi_notsent_bytes })
+}
+
+fn tcp_info(socket: RawFd) -> io::Result<libc::tcp_info> {
     // SAFETY: the structure is all integers.
     let mut info: libc::tcp_info = unsafe { zeroed() };
     let mut length = size_of_val(&info) as libc::socklen_t;
     let (level, name) = (libc::IPPROTO_TCP, libc::TCP_INFO);
     // SAFETY: the kernel writes at most `length` bytes, and changes nothing, whatever the descriptor is.
     check(unsafe { libc::getsockopt(socket, level, name, (&raw mut info).cast(), &raw mut length) })?;
-    let age = |ms: u32| Duration::from_millis(ms.into());
-    Ok(TcpAges { received: age(info.tcpi_last_data_recv), sent: age(info.tcpi_last_data_sent) })
+    Ok(info)
 }
 
 /// Runs `child` in a new process, which has no descriptors but the standard three and `keep`.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Destination, FunctionPatterns, OnlyInRecords, Tags, Version};
+use crate::{Destination, FunctionPatterns, OnlyInRecords, Provenance, Tags, Version};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(default)]
@@ -19,6 +19,9 @@ pub struct Integrations {
     /// A limited key's functions, if that key deployed this version and nobody else gave it a role that exists. It may then
     /// invoke only those, and read no secret.
     pub boundary: Option<FunctionPatterns>,
+    /// See [`Version::update_provenance`].
+    #[serde(with = "OnlyInRecords")]
+    pub provenance: Option<Box<Provenance>>,
     /// Its role has been created in this account. No other role reads the account's secrets, so with any other the function's
     /// SDKs are left to call AWS for theirs.
     pub has_created_role: bool,

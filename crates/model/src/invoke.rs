@@ -229,6 +229,9 @@ pub enum InvokeError {
          PutFunctionRecursionConfig can allow that."
     )]
     RecursiveLoop,
+    /// 503. Since version 11.
+    #[error("the account's roles have just changed; retry")]
+    RightsChanged,
 }
 
 impl InvokeError {

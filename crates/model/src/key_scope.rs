@@ -52,6 +52,18 @@ impl FunctionPatterns {
         self.0.iter().any(matches)
     }
 
+    /// Covers the functions that both cover.
+    pub fn intersection(&self, other: &Self) -> Self {
+        // Of two patterns that overlap, one covers the other's text.
+        let within = |inner: &Self, outer: &Self| {
+            Vec::from_iter(inner.0.iter().filter(|it| outer.covers(it)).cloned())
+        };
+        let mut both = within(self, other);
+        let more = Vec::from_iter(within(other, self).into_iter().filter(|it| !both.contains(it)));
+        both.extend(more);
+        Self(both)
+    }
+
     pub fn covers_all(&self) -> bool {
         self.0.iter().any(|pattern| pattern == "*")
     }

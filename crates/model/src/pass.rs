@@ -6,7 +6,9 @@
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use crate::{Catalog, Function, FunctionId, InvokeError, Revision, Target, UrlSettings};
+use crate::{
+    Catalog, Function, FunctionId, InvokeError, Revision, SeenGenerations, Since, Target, UrlSettings,
+};
 
 /// A queued event has no key or URL, as those were checked when it was accepted.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -21,6 +23,12 @@ pub struct AuthContext {
     pub is_in_loop: bool,
     /// The function that a queued event was accepted for.
     pub function: Option<FunctionId>,
+    /// The tenant's own host name, if that led to the URL.
+    #[serde(default, with = "Since::<11>")]
+    pub domain: Option<Box<str>>,
+    /// Set if a function is calling.
+    #[serde(default, with = "Since::<11>")]
+    pub generations: Option<Box<SeenGenerations>>,
 }
 
 /// The owner's word on a pass that is good.
@@ -67,6 +75,11 @@ impl AuthContext {
                 return Err(InvokeError::UrlChanged);
             }
         }
+        if let Some(seen) = self.generations.as_ref().filter(|seen| seen.at < catalog.revision)
+            && catalog.accounts.get(&target.tenant).is_some_and(|it| seen.differ_from(it.tenant.generations))
+        {
+            return Err(InvokeError::RightsChanged);
+        }
         if self.is_in_loop && find_function(catalog, target).is_some_and(|it| !it.allows_recursion) {
             return Err(InvokeError::RecursiveLoop);
         }
@@ -80,7 +93,14 @@ impl AuthContext {
         catalog: &Catalog,
     ) -> Result<Option<UrlSettings>, InvokeError> {
         let Some(seen) = self.url.as_ref().filter(|seen| seen.at < catalog.revision) else { return Ok(None) };
-        let function = find_function(catalog, target).ok_or(InvokeError::UrlClosed)?;
+        let function = find_function(catalog, target);
+        if let Some(domain) = &self.domain {
+            let granted = function.filter(|_| catalog.domain_owner(domain) == Some(target.tenant));
+            if granted.and_then(|it| it.url_for_domain(domain)).is_none_or(|url| url.id != seen.id) {
+                return Err(InvokeError::UrlChanged);
+            }
+        }
+        let function = function.ok_or(InvokeError::UrlClosed)?;
         let url = function.urls.iter().find(|url| url.id == seen.id).ok_or(InvokeError::UrlClosed)?;
         Ok(Some(UrlSettings::of(function, url)))
     }

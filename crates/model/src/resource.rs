@@ -53,6 +53,7 @@ resources! {
     ScheduleGroup,
     LogGroup,
     StoredSecret,
+    SecretValue,
 }
 
 impl Account {

@@ -29,6 +29,8 @@ pub struct Tenant {
     pub private_networks: PrivateNetworks,
     #[serde(default)]
     pub deletion: Option<Deletion>,
+    #[serde(default, with = "crate::OnlyInRecords")]
+    pub generations: crate::Generations,
 }
 
 impl Tenant {

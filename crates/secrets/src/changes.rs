@@ -7,30 +7,37 @@ use rand::distr::{Alphanumeric, SampleString};
 use serde_json::{Value, json};
 
 use crate::reads::identify;
-use crate::{CURRENT, Call, PREVIOUS, Request, Result, check_not_deleted, invalid_request, seconds};
+use crate::{
+    CURRENT, Call, PREVIOUS, Request, Result, check_not_deleted, invalid_request, limit_exceeded, records,
+    seconds,
+};
 
 const MAX_SECRETS: usize = 10_000;
 const MAX_VALUE_BYTES: usize = 65_536;
 const MAX_STAGES: usize = 20;
-/// Beyond either, the oldest versions that have no stage are dropped.
-const MAX_VERSIONS: usize = 100;
-const MAX_BYTES_OF_VERSIONS: usize = 256 << 10;
+/// Beyond this, versions that have no stage and are over a day old are dropped, as on AWS.
+const VERSIONS_KEPT: usize = 100;
+/// A write is refused beyond this. Deleting a secret removes all of its records in one transaction.
+const MAX_VERSIONS: usize = 900;
+const DROPPED_IDS_KEPT: usize = 1000;
 const DAY_MS: u64 = 86_400_000;
 
 pub fn operation(name: &str) -> Option<fn(&mut Account, &Call) -> Result> {
     Some(match name {
         "CreateSecret" => create,
-        "UpdateSecret" => |account, call| edit(account, call, |secret| update(secret, call)),
+        "UpdateSecret" => {
+            |account, call| edit(account, call, |account, secret| update(account, secret, call))
+        }
         "PutSecretValue" => |account, call| {
             let missing = || invalid_request("You must provide either SecretString or SecretBinary.");
-            edit(account, call, |secret| add_version(secret, call)?.ok_or_else(missing))
+            edit(account, call, |account, secret| add_version(account, secret, call)?.ok_or_else(missing))
         },
         "UpdateSecretVersionStage" => {
-            |account, call| edit(account, call, |secret| restage(secret, &call.request))
+            |account, call| edit(account, call, |_, secret| restage(secret, &call.request))
         }
-        "TagResource" => |account, call| edit(account, call, |secret| tag(secret, &call.request)),
+        "TagResource" => |account, call| edit(account, call, |_, secret| tag(secret, &call.request)),
         "UntagResource" => |account, call| {
-            edit(account, call, |secret| {
+            edit(account, call, |_, secret| {
                 secret.tags.retain(|key, _| !call.request.tag_keys.contains(key));
                 Ok(json!({}))
             })
@@ -60,7 +67,9 @@ fn create(account: &mut Account, call: &Call) -> Result {
         // The retry of a call whose answer was lost.
         if old.versions.iter().any(|version| Some(&version.id) == call.request.client_request_token.as_ref())
         {
-            return edit(account, call, |secret| update(secret, call));
+            let mut answer = add_version(account, &mut old.clone(), call)?.unwrap_or(json!({}));
+            (answer["ARN"], answer["Name"]) = (json!(old.arn), json!(old.name));
+            return Ok(answer);
         }
         return Err(exists(format!("The operation failed because the secret {name} already exists.")));
     }
@@ -71,11 +80,11 @@ fn create(account: &mut Account, call: &Call) -> Result {
     let mut secret =
         StoredSecret { arn, name: name.clone(), created_unix_ms: call.now_unix_ms, ..Default::default() };
     tag(&mut secret, &call.request)?;
-    let answer = update(&mut secret, call)?;
+    let answer = update(account, &mut secret, call)?;
     Ok(save(account, secret, call, answer))
 }
 
-fn update(secret: &mut StoredSecret, call: &Call) -> Result {
+fn update(account: &Account, secret: &mut StoredSecret, call: &Call) -> Result {
     let request = &call.request;
     if !matches!(request.kms_key_id.as_str(), "" | "alias/aws/secretsmanager") {
         return Err(ApiError::unsupported("KmsKeyId: every secret is sealed with the cluster's own key"));
@@ -83,17 +92,20 @@ fn update(secret: &mut StoredSecret, call: &Call) -> Result {
     if !request.add_replica_regions.is_empty() {
         return Err(ApiError::unsupported("replicas of a secret"));
     }
-    if let Some(description) = &request.description {
+    let is_retry = secret.versions.iter().any(|it| Some(&it.id) == request.client_request_token.as_ref())
+        && (request.secret_string.is_some() || request.secret_binary.is_some());
+    if let Some(description) = request.description.as_ref().filter(|_| !is_retry) {
         if description.chars().count() > 2048 {
             return Err(ApiError::malformed("description", "have up to 2048 characters"));
         }
         secret.description = description.clone();
     }
-    Ok(add_version(secret, call)?.unwrap_or(json!({})))
+    Ok(add_version(account, secret, call)?.unwrap_or(json!({})))
 }
 
 /// `None` if the call has no value.
-fn add_version(secret: &mut StoredSecret, Call { request, now_unix_ms, .. }: &Call) -> Result<Option<Value>> {
+fn add_version(account: &Account, secret: &mut StoredSecret, call: &Call) -> Result<Option<Value>> {
+    let Call { request, now_unix_ms, .. } = call;
     let (value, bytes) = match (&request.secret_string, &request.secret_binary) {
         (None, None) => return Ok(None),
         (Some(text), None) => (text, text.0.len()),
@@ -115,9 +127,16 @@ fn add_version(secret: &mut StoredSecret, Call { request, now_unix_ms, .. }: &Ca
     }
     let is_binary = request.secret_binary.is_some();
     match secret.versions.iter().find(|version| version.id == id) {
-        Some(old) if old.value == *value && old.is_binary == is_binary => {}
+        Some(old)
+            if records::value_of(account, &secret.name, old) == Some(value) && old.is_binary == is_binary => {
+        }
         Some(_) => {
             return Err(exists("You can't modify an existing version, you can only create a new version."));
+        }
+        None if secret.dropped_versions.contains(&id) => {
+            return Err(exists(
+                "That ClientRequestToken has made a version already, which has since been dropped.",
+            ));
         }
         None => {
             let mut stages = request.version_stages.clone().unwrap_or_default();
@@ -129,21 +148,27 @@ fn add_version(secret: &mut StoredSecret, Call { request, now_unix_ms, .. }: &Ca
                 SecretVersion { id, value, is_binary, stages: [].into(), created_unix_ms: *now_unix_ms };
             secret.versions.push(version);
             stages.iter().try_for_each(|stage| move_stage(secret, stage, secret.versions.len() - 1))?;
-            drop_old_versions(secret);
+            drop_old_versions(secret, *now_unix_ms);
+            if secret.versions.len() > MAX_VERSIONS {
+                return Err(limit_exceeded(format!(
+                    "A secret may have {MAX_VERSIONS} versions, and each is kept for at least a day."
+                )));
+            }
+            records::check_fits(secret, call.cluster_version)?;
         }
     }
     let stages = secret.versions.iter().find(|version| version.id == id).map(|version| &version.stages);
     Ok(Some(json!({ "VersionId": id, "VersionStages": stages })))
 }
 
-fn drop_old_versions(secret: &mut StoredSecret) {
-    let versions = &mut secret.versions;
-    while (versions.len() > MAX_VERSIONS
-        || versions.iter().map(|it| it.value.0.len()).sum::<usize>() > MAX_BYTES_OF_VERSIONS)
-        && let Some(oldest) = versions.iter().position(|version| version.stages.is_empty())
+fn drop_old_versions(StoredSecret { versions, dropped_versions, .. }: &mut StoredSecret, now_unix_ms: u64) {
+    let may_go = |it: &SecretVersion| it.stages.is_empty() && it.created_unix_ms + DAY_MS <= now_unix_ms;
+    while versions.len() > VERSIONS_KEPT
+        && let Some(oldest) = versions.iter().position(may_go)
     {
-        versions.remove(oldest);
+        dropped_versions.push(versions.remove(oldest).id);
     }
+    dropped_versions.drain(..dropped_versions.len().saturating_sub(DROPPED_IDS_KEPT));
 }
 
 /// The version that loses `AWSCURRENT` gets `AWSPREVIOUS`.
@@ -192,7 +217,7 @@ fn delete(account: &mut Account, call: &Call) -> Result {
     let (mut secret, now) = (call.named(account)?.clone(), call.now_unix_ms);
     match (call.request.force_delete_without_recovery, call.request.recovery_window_in_days) {
         (true, None) => {
-            account.remove_resource::<StoredSecret>(&secret.name);
+            records::remove(account, &secret.name);
             Ok(json!({ "ARN": secret.arn, "Name": secret.name, "DeletionDate": seconds(now) }))
         }
         (false, days @ (None | Some(7..=30))) => {
@@ -205,24 +230,24 @@ fn delete(account: &mut Account, call: &Call) -> Result {
     }
 }
 
-fn edit(account: &mut Account, call: &Call, edit: impl FnOnce(&mut StoredSecret) -> Result) -> Result {
+fn edit(
+    account: &mut Account,
+    call: &Call,
+    edit: impl FnOnce(&Account, &mut StoredSecret) -> Result,
+) -> Result {
     let mut secret = call.named(account)?.clone();
     check_not_deleted(&secret)?;
-    let answer = edit(&mut secret)?;
+    let answer = edit(account, &mut secret)?;
     Ok(save(account, secret, call, answer))
 }
 
 fn save(account: &mut Account, mut secret: StoredSecret, call: &Call, mut answer: Value) -> Value {
     (answer["ARN"], answer["Name"]) = (json!(secret.arn), json!(secret.name));
     secret.changed_unix_ms = call.now_unix_ms;
-    account.put_resource(&secret.name.clone(), secret);
+    records::store(account, secret, call.cluster_version);
     answer
 }
 
 fn exists(message: impl std::fmt::Display) -> ApiError {
     ApiError::new(StatusCode::CONFLICT, "ResourceExistsException", message)
-}
-
-fn limit_exceeded(message: String) -> ApiError {
-    ApiError::new(StatusCode::BAD_REQUEST, "LimitExceededException", message)
 }

@@ -2,16 +2,20 @@
 //! its own catalog, so that a sale's thousands of starts need no control plane. This crate does no I/O.
 
 mod changes;
+mod listing;
 mod reads;
+mod records;
 #[cfg(test)]
 mod tests;
 
 use std::fmt::Display;
 
 use http::StatusCode;
-use model::{Account, ApiError, StoredSecret};
+use model::{Account, ApiError, ProtocolVersion, StoredSecret};
 use serde::Deserialize;
 use serde_json::Value;
+
+pub use crate::records::remove;
 
 type Result<T = Value> = std::result::Result<T, ApiError>;
 
@@ -31,11 +35,15 @@ pub fn operation(name: &str) -> Result<Operation> {
 
 pub struct Call<'a> {
     pub request: Request,
-    pub region: &'a str,
-    pub now_unix_ms: u64,
-    /// Whether the caller may take an IAM action on an ARN.
-    pub may: &'a (dyn Fn(&str, &str) -> bool + Sync),
+    /// Decides how a change is stored.
+    pub cluster_version: ProtocolVersion,
+    region: &'a str,
+    now_unix_ms: u64,
+    may: May<'a>,
 }
+
+/// Whether the caller may take an IAM action on an ARN.
+type May<'a> = &'a (dyn Fn(&str, &str) -> bool + Sync);
 
 /// The operations have most of their fields in common.
 #[derive(Default, Deserialize)]
@@ -59,7 +67,9 @@ pub struct Request {
     force_delete_without_recovery: bool,
     kms_key_id: String,
     add_replica_regions: Vec<Value>,
-    filters: Vec<Filter>,
+    filters: Vec<listing::Filter>,
+    sort_by: listing::SortBy,
+    sort_order: listing::SortOrder,
     include_planned_deletion: bool,
     include_deprecated: bool,
     max_results: Option<usize>,
@@ -76,11 +86,37 @@ struct Tag {
     value: String,
 }
 
-#[derive(Deserialize)]
-#[serde(rename_all = "PascalCase")]
-struct Filter {
-    key: String,
-    values: Vec<String>,
+impl Request {
+    /// How often serving it asks what the caller may do.
+    pub fn decisions(&self) -> usize {
+        1 + self.secret_id_list.len()
+    }
+
+    /// The bounds are those of Secrets Manager's model.
+    fn check_bounds(&self) -> Result<()> {
+        at_most("secretIdList", self.secret_id_list.len(), 20)?;
+        for id in self.secret_id_list.iter().chain([&self.secret_id]) {
+            at_most("secretId", id.len(), 2048)?;
+        }
+        at_most("versionStages", self.version_stages.as_ref().map_or(0, Vec::len), 20)?;
+        at_most("excludeCharacters", self.password.exclude_characters.chars().count(), 4096)?;
+        at_most("filters", self.filters.len(), 10)?;
+        for filter in &self.filters {
+            at_most("filters.values", filter.values.len(), 10)?;
+            filter
+                .values
+                .iter()
+                .try_for_each(|it| at_most("filters.values.member", it.chars().count(), 512))?;
+        }
+        Ok(())
+    }
+}
+
+fn at_most(field: &str, length: usize, most: usize) -> Result<()> {
+    if length > most {
+        return Err(ApiError::malformed(field, format!("have length less than or equal to {most}")));
+    }
+    Ok(())
 }
 
 /// By its name, its ARN, or its ARN without the random end. It may be awaiting its deletion.
@@ -113,7 +149,12 @@ pub fn in_own_terms(mut error: ApiError) -> ApiError {
     error
 }
 
-impl Call<'_> {
+impl<'c> Call<'c> {
+    pub fn new(request: Request, region: &'c str, now_unix_ms: u64, may: May<'c>) -> Result<Self> {
+        request.check_bounds()?;
+        Ok(Self { request, cluster_version: model::Release::current().protocol, region, now_unix_ms, may })
+    }
+
     /// A caller that may not see a secret does not learn whether it exists.
     fn secret<'a>(&self, account: &'a Account, id: &str, action: &str) -> Result<&'a StoredSecret> {
         if id.is_empty() {
@@ -156,6 +197,10 @@ fn check_not_deleted(secret: &StoredSecret) -> Result<()> {
 
 fn invalid_request(message: impl Display) -> ApiError {
     ApiError::new(StatusCode::BAD_REQUEST, "InvalidRequestException", message)
+}
+
+fn limit_exceeded(message: String) -> ApiError {
+    ApiError::new(StatusCode::BAD_REQUEST, "LimitExceededException", message)
 }
 
 fn seconds(unix_ms: u64) -> f64 {

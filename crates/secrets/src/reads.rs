@@ -5,10 +5,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
 
-use crate::{CURRENT, Call, Filter, Result, check_not_deleted, in_own_terms, is_expired, seconds};
-
-const MAX_BATCH: usize = 20;
-const MAX_LISTED: usize = 100;
+use crate::{CURRENT, Call, Result, check_not_deleted, in_own_terms, listing, records, seconds};
 
 pub fn operation(name: &str) -> Option<fn(&Account, &Call) -> Result> {
     Some(match name {
@@ -16,8 +13,8 @@ pub fn operation(name: &str) -> Option<fn(&Account, &Call) -> Result> {
         "BatchGetSecretValue" => values,
         "DescribeSecret" => |account, call| Ok(describe(call.named(account)?, "VersionIdsToStages")),
         "GetResourcePolicy" => |account, call| call.named(account).map(identify),
-        "ListSecretVersionIds" => list_versions,
-        "ListSecrets" => list,
+        "ListSecretVersionIds" => listing::versions,
+        "ListSecrets" => listing::secrets,
         "GetRandomPassword" => |_, call| call.request.password.draw(),
         _ => return None,
     })
@@ -35,7 +32,8 @@ fn value(account: &Account, call: &Call, id: &str) -> Result {
     let version = secret.versions.iter().find(is_wanted).ok_or_else(missing)?;
     let mut answer = describe_version(version);
     (answer["ARN"], answer["Name"]) = (json!(secret.arn), json!(secret.name));
-    answer[if version.is_binary { "SecretBinary" } else { "SecretString" }] = json!(version.value);
+    answer[if version.is_binary { "SecretBinary" } else { "SecretString" }] =
+        json!(records::value_of(account, &secret.name, version).ok_or_else(missing)?);
     Ok(answer)
 }
 
@@ -44,8 +42,8 @@ fn values(account: &Account, call: &Call) -> Result {
     if !call.request.filters.is_empty() {
         return Err(ApiError::unsupported("BatchGetSecretValue with Filters"));
     }
-    if !(1..=MAX_BATCH).contains(&ids.len()) {
-        return Err(ApiError::malformed("secretIdList", format!("have 1 to {MAX_BATCH} members")));
+    if ids.is_empty() {
+        return Err(ApiError::malformed("secretIdList", "not be empty"));
     }
     if !(call.may)("secretsmanager:BatchGetSecretValue", "*") {
         return Err(ApiError::forbidden(
@@ -64,49 +62,11 @@ fn values(account: &Account, call: &Call) -> Result {
     Ok(json!({ "SecretValues": values, "Errors": errors }))
 }
 
-fn list_versions(account: &Account, call: &Call) -> Result {
-    let secret = call.named(account)?;
-    let versions =
-        secret.versions.iter().filter(|it| call.request.include_deprecated || !it.stages.is_empty());
-    let mut answer = identify(secret);
-    answer["Versions"] = versions.map(describe_version).collect();
-    Ok(answer)
-}
-
-fn list(account: &Account, Call { request, now_unix_ms, .. }: &Call) -> Result {
-    let most = request.max_results.unwrap_or(MAX_LISTED).clamp(1, MAX_LISTED);
-    let is_wanted = |secret: &&StoredSecret| {
-        secret.name > request.next_token
-            && (secret.deleted_unix_ms.is_none()
-                || request.include_planned_deletion && !is_expired(secret, *now_unix_ms))
-            && request.filters.iter().all(|filter| filter.passes(secret))
-    };
-    let mut rest = account.resources::<StoredSecret>().map(|(_, secret)| secret).filter(is_wanted);
-    let page: Vec<_> = rest.by_ref().take(most).collect();
-    let mut answer = json!({ "SecretList": page.iter().map(|it| describe(it, "SecretVersionsToStages")).collect::<Vec<_>>() });
-    if let Some(last) = rest.next().and(page.last()) {
-        answer["NextToken"] = json!(last.name);
-    }
-    Ok(answer)
-}
-
-impl Filter {
-    /// Values are prefixes, and one that begins with `!` excludes.
-    fn passes(&self, secret: &StoredSecret) -> bool {
-        let fields = [("name", &secret.name), ("description", &secret.description)].into_iter();
-        let tags = secret.tags.iter().flat_map(|(key, value)| [("tag-key", key), ("tag-value", value)]);
-        let texts = fields.chain(tags).filter(|(key, _)| self.key == *key || self.key == "all");
-        let has = |prefix: &str| texts.clone().any(|(_, text)| text.starts_with(prefix));
-        let (excluded, wanted): (Vec<_>, Vec<_>) = self.values.iter().partition(|it| it.starts_with('!'));
-        (wanted.is_empty() || wanted.iter().any(|it| has(it))) && !excluded.iter().any(|it| has(&it[1..]))
-    }
-}
-
 pub fn identify(secret: &StoredSecret) -> Value {
     json!({ "ARN": secret.arn, "Name": secret.name })
 }
 
-fn describe(secret: &StoredSecret, stages_field: &str) -> Value {
+pub fn describe(secret: &StoredSecret, stages_field: &str) -> Value {
     let staged = secret.versions.iter().filter(|version| !version.stages.is_empty());
     let mut described = json!({
         "ARN": secret.arn,
@@ -126,7 +86,7 @@ fn describe(secret: &StoredSecret, stages_field: &str) -> Value {
     described
 }
 
-fn describe_version(version: &SecretVersion) -> Value {
+pub fn describe_version(version: &SecretVersion) -> Value {
     json!({ "VersionId": version.id, "VersionStages": version.stages, "CreatedDate": seconds(version.created_unix_ms) })
 }
 
@@ -134,7 +94,7 @@ fn describe_version(version: &SecretVersion) -> Value {
 #[serde(default, rename_all = "PascalCase")]
 pub struct Password {
     password_length: Option<usize>,
-    exclude_characters: String,
+    pub exclude_characters: String,
     exclude_numbers: bool,
     exclude_punctuation: bool,
     exclude_uppercase: bool,

@@ -10,7 +10,7 @@ fn call_on_day(
 ) -> std::result::Result<Value, &'static str> {
     request["SecretId"] = json!("shop/card");
     let request = serde_json::from_value(request).unwrap();
-    let call = Call { request, region: "us-east-1", now_unix_ms: day * 86_400_000, may: &|_, _| true };
+    let call = Call::new(request, "us-east-1", day * 86_400_000, &|_, _| true).unwrap();
     let answer = match operation(name).unwrap() {
         Operation::Read(read) => read(account, &call),
         Operation::Change(change) => change(account, &call),
@@ -39,16 +39,25 @@ fn a_late_retry_does_not_bring_an_old_value_back() {
 }
 
 #[test]
-fn old_versions_make_room_and_staged_ones_stay() {
+fn old_versions_make_room_after_a_day_and_staged_ones_stay() {
     let mut account = with_secret();
+    let put = |account: &mut Account, day, number: u32| {
+        let (value, token) = (format!("{number:1000}"), format!("{number:032}"));
+        let request =
+            json!({ "SecretString": value, "ClientRequestToken": token, "VersionStages": ["AWSPENDING"] });
+        call_on_day(account, day, "PutSecretValue", request)
+            .map(|_| find(account, "shop/card").unwrap().versions.len())
+    };
 
-    for _ in 0..20 {
-        let large = json!({ "SecretString": "x".repeat(65_536), "VersionStages": ["AWSPENDING"] });
-        call_on_day(&mut account, 0, "PutSecretValue", large).unwrap();
-    }
+    (1..900).for_each(|number| assert_eq!(put(&mut account, 0, number), Ok(number as usize + 1)));
+    assert_eq!(put(&mut account, 0, 900), Err("LimitExceededException"));
+    assert_eq!(put(&mut account, 1, 900), Ok(100));
 
+    assert_eq!(put(&mut account, 1, 1), Err("ResourceExistsException"));
     assert_eq!(current_text(&account, "shop/card"), Some("first"));
-    assert_eq!(find(&account, "shop/card").unwrap().versions.len(), 4);
+    assert_eq!(account.resources.len(), 100);
+    call_on_day(&mut account, 1, "DeleteSecret", json!({ "ForceDeleteWithoutRecovery": true })).unwrap();
+    assert!(account.resources.is_empty());
 }
 
 #[test]

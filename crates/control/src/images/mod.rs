@@ -106,6 +106,7 @@ fn install(version: &mut Version, code: Code, image: &ContainerImage) {
     let container = Arc::make_mut(version.container.get_or_insert_default());
     (container.image, container.pull) = (Some(image.clone()), None);
     (version.code, version.state) = (code, VersionState::Active);
+    version.update_provenance(|it| it.code = it.last_deploy.clone());
 }
 
 /// A quota's refusal or our own failure, and not the image's fault.
@@ -133,4 +134,18 @@ fn failure(error: &anyhow::Error) -> PullState {
 fn reason(error: &anyhow::Error) -> String {
     let reason = format!("The image can't be pulled: {error:#}");
     reason[..reason.floor_char_boundary(MAX_REASON_BYTES)].into()
+}
+
+#[test]
+fn a_pulled_image_has_the_limits_of_the_key_that_named_it() {
+    let limited = Some(model::FunctionPatterns(vec!["blog".into()]));
+    for (old, new) in [(limited.clone(), None), (None, limited)] {
+        let mut version = Version::default();
+        version.update_provenance(|it| (it.code, it.last_deploy) = (old.clone(), new.clone()));
+        assert_eq!(version.integrations.boundary, old);
+
+        install(&mut version, Code::default(), &ContainerImage::default());
+
+        assert_eq!(version.integrations.boundary, new);
+    }
 }

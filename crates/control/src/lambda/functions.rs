@@ -18,7 +18,8 @@ use super::named::Named;
 use super::new_code::{NewCode, PutCode};
 use super::upload::{self, Place};
 use super::{
-    Created, Reply, check_revision_id, container, created, download, new_revision_id, state, tags, versions,
+    Created, Reply, check_revision_id, container, created, download, new_revision_id, provenance, state,
+    tags, versions,
 };
 use crate::caller::Caller;
 use crate::error::{Error, Result, unavailable, within_quota};
@@ -94,7 +95,7 @@ async fn create(caller: Caller, body: axum::body::Body) -> Created {
         };
         put_code(Arc::make_mut(&mut function.latest));
         request.settings.apply(&named, account, &mut function)?;
-        access::bound(&mut function, false, true);
+        provenance::note_creation(Arc::make_mut(&mut function.latest));
         tags::add(&mut function, &tags)?;
         let version =
             if request.publish { versions::publish(&mut function, None)? } else { function.latest.clone() };
@@ -188,11 +189,11 @@ async fn configure(named: Named, Body(mut request): Body<Configure>) -> Reply {
     let edit = |account: &mut Account| {
         let mut function = Function::clone(&*named.found_in(account)?);
         check_revision_id(&request.revision_id, &function.latest.revision_id)?;
-        let role = function.latest.role.clone();
+        let old = function.latest.clone();
         request.settings.apply(&named, account, &mut function)?;
         // Another role could have rights that the key lacks.
-        access::require(|_| function.latest.role == role)?;
-        access::bound(&mut function, iam::is_created(account, &role), request.settings.role.is_some());
+        access::require(|_| function.latest.role == old.role)?;
+        provenance::note_settings(&old, Arc::make_mut(&mut function.latest), request.settings.role.is_some());
         keep_hidden(&named.caller, account, &named.name, Some(function.latest.log_group()))?;
         let answer = describe(&function.latest, named.arn());
         account.functions.insert(named.name.clone(), Arc::new(function));
@@ -221,7 +222,6 @@ async fn update_code(named: Named, body: axum::body::Body) -> Reply {
     let is_image = request.image_uri.is_some();
     let code = NewCode::new(&named.caller, is_image, zip, request.image_uri.clone()).await?;
     let edit = |account: &mut Account, put_code: PutCode| -> Result<Json<Value>> {
-        let has_role = iam::is_created(account, &named.found_in(account)?.latest.role);
         let function = named.function_in(account)?;
         check_revision_id(&request.revision_id, &function.latest.revision_id)?;
         if function.latest.container.is_some() != is_image {
@@ -230,10 +230,7 @@ async fn update_code(named: Named, body: axum::body::Body) -> Reply {
             ));
         }
         put_code(revise(function));
-        // A role under a boundary may be a limited key's own choice, and new code does not approve of that.
-        // Nor is the old code gone while an image is being pulled.
-        let is_replaced = function.latest.container.as_ref().is_none_or(|it| it.pull.is_none());
-        access::bound(function, has_role, !has_role && is_replaced);
+        provenance::note_code(Arc::make_mut(&mut function.latest));
         if !request.publish {
             return Ok(Json(describe(&function.latest, named.arn())));
         }

@@ -14,6 +14,7 @@ mod logging;
 pub mod named;
 mod new_code;
 mod policies;
+mod provenance;
 mod provisioned;
 mod recursion;
 mod runtime_management;

@@ -1,7 +1,7 @@
 //! Granting domains to tenants.
 
 use axum::Json;
-use axum::http::HeaderMap;
+use axum::http::{HeaderMap, StatusCode};
 use axum::routing::{get, put};
 use catalog::Change;
 use model::{Catalog, FunctionUrl, domain_of_host, with_parents};
@@ -9,8 +9,8 @@ use serde_json::{Value, json};
 
 use super::tenant_named;
 use crate::Routes;
-use crate::caller::Operator;
-use crate::error::{Error, Result};
+use crate::caller::{Caller, Operator};
+use crate::error::{Error, Result, unavailable};
 use crate::request::Path;
 
 pub fn routes() -> Routes {
@@ -72,6 +72,7 @@ async fn grant(
     control.transact(plan).await.map(drop)
 }
 
+/// Answers once no new request for the domain will run a function of the tenant's (rule 9).
 async fn withdraw(Operator(control): Operator, Path((name, domain)): Path<(String, String)>) -> Result<()> {
     let plan = |catalog: &Catalog| {
         if catalog.domains.get(&domain) != Some(&tenant_named(catalog, &name)?) {
@@ -81,5 +82,14 @@ async fn withdraw(Operator(control): Operator, Path((name, domain)): Path<(Strin
         change.set_domain(&domain, None);
         Ok((change, ()))
     };
-    control.transact(plan).await.map(drop)
+    let withdrawn = control.transact(plan).await.map(drop);
+    // A 404 waits too, since it may answer the retry of a withdrawal that was saved but not confirmed.
+    if withdrawn.as_ref().err().is_none_or(|error| error.status == StatusCode::NOT_FOUND) {
+        let tenant = Caller::for_operator(&control, tenant_named(&control.mirror.catalog(), &name)?);
+        let confirmed = tenant.confirm_all().await;
+        confirmed.map_err(|cause| {
+            unavailable("The domain is withdrawn, but requests may not see that yet", &cause)
+        })?;
+    }
+    withdrawn
 }

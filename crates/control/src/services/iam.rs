@@ -19,7 +19,7 @@ pub async fn serve(Call { caller, operation, request_id, body }: Call) -> Result
     let fields = serde_urlencoded::from_bytes(&body).map_err(Error::bad_content)?;
     let form = Form { fields, now_unix_ms: wire::unix_ms() };
     let answer = match iam::operation(&operation) {
-        Some(Operation::Read(read)) => read(&*caller.account().await?, &form),
+        Some(Operation::Read(read)) => caller.scan(move |account| read(account, &form)).await,
         Some(Operation::Change(change)) => {
             let edit = |account: &mut Account| {
                 let answer = change(account, &form)?;
@@ -60,6 +60,7 @@ fn note_created_roles(account: &mut Account) {
     {
         version.id = VersionId(rand::random());
         Arc::make_mut(&mut version.integrations).has_created_role = true;
+        version.update_provenance(|_| {});
     }
 }
 

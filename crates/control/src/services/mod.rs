@@ -3,6 +3,7 @@
 
 mod iam;
 pub mod query;
+mod scans;
 pub mod secrets;
 
 use axum::extract::Request;

@@ -20,11 +20,18 @@ const REMOVE_EXPIRED_EVERY: Duration = Duration::from_secs(600);
 pub async fn serve(Call { caller, operation, body, .. }: Call) -> Result<Response> {
     let answer = async {
         let (operation, request) = (secrets::operation(&operation)?, parse(&body)?);
-        let call =
-            secrets::Call { request, region: caller.region(), now_unix_ms: unix_ms(), may: &|_, _| true };
+        let region = caller.region().to_owned();
         match operation {
-            Operation::Read(read) => read(&*caller.account().await?, &call),
+            Operation::Read(read) => {
+                caller
+                    .scan(move |account| {
+                        read(account, &secrets::Call::new(request, &region, unix_ms(), &|_, _| true)?)
+                    })
+                    .await
+            }
             Operation::Change(change) => {
+                let mut call = secrets::Call::new(request, &region, unix_ms(), &|_, _| true)?;
+                call.cluster_version = wire::cluster_version();
                 let edit = |account: &mut Account| {
                     let answer = change(account, &call)?;
                     check_certificate(account, &call.request.secret_id).map(|()| answer)
@@ -60,9 +67,7 @@ pub async fn remove_expired(control: Arc<Control>) {
         tokio::time::sleep(REMOVE_EXPIRED_EVERY).await;
         let accounts = control.mirror.catalog().accounts.clone();
         for account in accounts.values().filter(|account| first_expired(account).is_some()) {
-            let remove = |it: &mut Account| {
-                Ok(first_expired(it).map(|name| it.remove_resource::<StoredSecret>(&name)))
-            };
+            let remove = |it: &mut Account| Ok(first_expired(it).map(|name| secrets::remove(it, &name)));
             let platform = Caller::for_operator(&control, account.tenant.id);
             while let Ok(Some(_)) = platform.edit(remove).await {}
         }

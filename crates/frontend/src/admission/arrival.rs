@@ -44,6 +44,14 @@ impl Socket {
         let opened = Instant::now() - age;
         Self { descriptor, opened, fresh_until: opened }
     }
+
+    pub fn delivery(self) -> linux::TcpDelivery {
+        linux::tcp_delivery(self.descriptor).unwrap_or_default()
+    }
+
+    pub fn since_last_send(self) -> Duration {
+        linux::tcp_ages(self.descriptor).map_or(Duration::ZERO, |ages| ages.sent)
+    }
 }
 
 impl Connection {

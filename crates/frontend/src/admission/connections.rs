@@ -171,11 +171,22 @@ impl Connection {
 
     /// Returns when a client that was asked to leave has nothing under way that is worth waiting for.
     pub async fn stalled(&self) {
+        // The kernel buffers megabytes, so the server may take nothing for many periods while the client reads.
+        let delivery = || self.socket.get().map(Socket::delivery).unwrap_or_default();
+        let since_burst = self.socket.get().map_or(Duration::MAX, Socket::since_last_send);
+        let mut ahead = (PROGRESS_PERIOD * FIRST_PERIODS_AHEAD).saturating_sub(since_burst);
         loop {
             self.moved_bytes.set(0);
+            let before = delivery();
             sleep_and_read(PROGRESS_PERIOD).await;
+            let after = delivery();
+            let periods =
+                after.acknowledged.saturating_sub(before.acknowledged) as f64 / MIN_PROGRESS_BYTES as f64;
+            let earned = (ahead + PROGRESS_PERIOD.mul_f64(periods)).min(PROGRESS_PERIOD * MAX_PERIODS_AHEAD);
+            ahead = earned.saturating_sub(PROGRESS_PERIOD);
+            let is_reading = after.unsent > 0 && earned >= PROGRESS_PERIOD;
             let is_quiet = self.running.is_empty() && self.last_served.get().elapsed() >= PROGRESS_PERIOD;
-            if is_quiet && self.moved_bytes.get() < MIN_PROGRESS_BYTES {
+            if is_quiet && !is_reading && self.moved_bytes.get() < MIN_PROGRESS_BYTES {
                 return;
             }
         }

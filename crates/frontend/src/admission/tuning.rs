@@ -14,6 +14,11 @@ pub const IDLE_TIMEOUT: Duration = Duration::from_secs(350);
 /// A connection that was asked to close must move [`MIN_PROGRESS_BYTES`] of bodies in each such period.
 pub const PROGRESS_PERIOD: Duration = Duration::from_secs(5);
 pub const MIN_PROGRESS_BYTES: usize = 32 << 10;
+/// A client that reads steadily still acknowledges in bursts, as its receive window opens. So while it has bytes to come, a
+/// burst counts for later periods too, up to this many.
+pub const MAX_PERIODS_AHEAD: u32 = 12;
+/// The size of the last burst before the request to close is unknown, and is taken to be two of the largest packets.
+pub const FIRST_PERIODS_AHEAD: u32 = 4;
 /// Closing a connection between requests races with the next one. So when the node stops, a busy client is told
 /// in an answer, and a connection is closed without one only if it stays quiet for this long.
 pub const DRAIN_NOTICE: Duration = Duration::from_secs(1);

@@ -92,6 +92,14 @@ struct Found {
     domain: Option<String>,
 }
 
+impl Found {
+    /// All that was relied on to find it, for the owner to check.
+    fn pass(&self) -> AuthContext {
+        let domain = self.domain.as_deref().map(Into::into);
+        AuthContext { url: Some(self.seen.clone()), domain, ..AuthContext::default() }
+    }
+}
+
 /// The parts of a gateway that serving a URL needs.
 pub(crate) struct Urls<'a> {
     pub directory: &'a Directory,
@@ -153,8 +161,7 @@ impl Urls<'_> {
     async fn refresh(&self, url: &mut Found, address: Address<'_>) -> Result<(), ApiError> {
         let by_owner = async {
             sleep(ETCDS_HEAD_START).await;
-            let pass = AuthContext { url: Some(url.seen.clone()), ..AuthContext::default() };
-            self.invokes.invoker.authorize(url.account.home(), &url.target, &pass).await
+            self.invokes.invoker.authorize(url.account.home(), &url.target, &url.pass()).await
         };
         tokio::select! {
             biased;
@@ -213,8 +220,27 @@ impl Urls<'_> {
         request_id: RequestId,
         upload: &mut Upload<'_>,
     ) -> Result<(Response<Bytes>, Option<Box<StreamBody>>), ApiError> {
-        let (limit, tenant) = (limits::SYNC_REQUEST_BYTES, url.target.tenant);
         let (key, body) = self.authenticate(url, address, request, upload).await?;
+        let first = url.seen.id.clone();
+        let has_body = !body.is_empty();
+        let answer = self.run(url, address, request, request_id, (key, body), upload).await;
+        // The host name turned out to lead to another URL, and nothing has run. A body has been used up.
+        if url.seen.id != first && url.settings.is_public && !has_body {
+            return self.run(url, address, request, request_id, (None, Bytes::new()), upload).await;
+        }
+        answer
+    }
+
+    async fn run(
+        &self,
+        url: &mut Found,
+        address: Address<'_>,
+        request: &NormalizedRequest,
+        request_id: RequestId,
+        (key, body): (Option<Seen>, Bytes),
+        upload: &mut Upload<'_>,
+    ) -> Result<(Response<Bytes>, Option<Box<StreamBody>>), ApiError> {
+        let (limit, tenant) = (limits::SYNC_REQUEST_BYTES, url.target.tenant);
         let holder = Holder::Known(model::Principal::Tenant(tenant));
         let _running = match key {
             Some(_) => upload.admit(holder)?,
@@ -266,8 +292,8 @@ impl Urls<'_> {
         let wants_timing = key.is_some() && timing::is_wanted(request.headers());
         let mut is_refreshed = false;
         let (order, stream, ran) = loop {
-            let (seen, url_settings) = (Some(url.seen.clone()), Some(url.settings.digest()));
-            let pass = AuthContext { key: key.clone(), url: seen, url_settings, ..AuthContext::default() };
+            let pass =
+                AuthContext { key: key.clone(), url_settings: Some(url.settings.digest()), ..url.pass() };
             let sender = Sender { account: url.account.clone(), pass, function: None };
             let mut order =
                 Order::new(sender, url.target.clone(), invocation.clone(), arrived, wants_timing)?;
@@ -278,9 +304,14 @@ impl Urls<'_> {
                 break (order, stream, ran);
             }
             let time_left = order.timeout.saturating_sub(arrived.at.elapsed());
+            let id = url.seen.id.clone();
             let refreshed = timeout(time_left, self.refresh(url, address)).await;
             refreshed.map_err(|_| ApiError::unavailable(InvokeError::UrlChanged))??;
             is_refreshed = true;
+            // The key was checked, and the event was made, for that URL alone.
+            if url.seen.id != id {
+                break (order, stream, ran);
+            }
             // Our catalog may now be as new as the owner's, which then checks nothing.
             if key.is_none() && !url.settings.is_public {
                 break (order, stream, Err(InvokeError::UrlClosed));

@@ -1,0 +1,82 @@
+"""A right, a domain or a secret that was withdrawn is gone at every front-end, and the rest still works."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import Hold, eventually, returning, zip_of
+from harness.code import SAMPLES
+from harness.wires import wire_to_etcd
+from test_domains import TAG, get, publish
+from test_secrets import PYTHON, deploy_reader, new_role, new_secret, read, set_policy
+
+ONE_FRONTEND = ("--workers", 1, "--partitions", 1, "--frontends", 1)
+ONE_TRY = {"Environment": {"Variables": {"AWS_MAX_ATTEMPTS": "1"}}, "Timeout": 60}
+
+
+def call(tenant, callee, function="sample", **more):
+    event = {"service": "lambda", "call": "invoke", "with": {"FunctionName": callee} | more}
+    return tenant.invoke(function, event).result
+
+
+def test_a_front_end_that_is_cut_off_serves_nothing_that_was_withdrawn(own_cluster):
+    cluster = own_cluster(*ONE_FRONTEND)
+    cut_off, tenant = wire_to_etcd(cluster, "frontend-0"), cluster.new_tenant()
+    hosts = ["withdrawn.example", "untagged.example", "kept.example"]
+    for host in hosts:
+        cluster.cli("domain", "grant", tenant.name, host)
+    publish(tenant, returning("hello"), {TAG: " ".join(hosts)})
+    new_secret(tenant)
+    deploy_reader(tenant, new_role(tenant, "till", ("Allow", "*", "*")), name="till", **ONE_TRY)
+    assert read(tenant, function="till") == "sk_live_é"
+    assert [get(cluster, host).status for host in hosts] == [200, 200, 200]
+    cut_off()
+
+    cluster.cli("domain", "withdraw", tenant.name, hosts[0])
+    assert get(cluster, hosts[0]).status == 503
+    tenant.client.tag_resource(Resource="sample", Tags={TAG: hosts[2]})
+    assert [get(cluster, host).status for host in hosts[1:]] == [503, 200]
+    assert (read(tenant, function="till"), call(tenant, "sample", "till")) == ("sk_live_é", "done")
+
+    tenant.connect("secretsmanager").put_secret_value(SecretId="shop/card", SecretString="new")
+    assert (read(tenant, function="till"), call(tenant, "sample", "till")) == (
+        "ServiceUnavailableException",
+        "done",
+    )
+    set_policy(tenant, "till", ("Deny", "lambda:*", "*"))
+    for kind in "RequestResponse", "Event":
+        assert call(tenant, "sample", "till", InvocationType=kind) == "ServiceException"
+
+
+def test_a_front_end_that_starts_without_etcd_serves_secrets(own_cluster):
+    cluster = own_cluster(*ONE_FRONTEND)
+    tenant, saved = cluster.new_tenant(), cluster.dir / "data/frontend-0/catalog"
+    deploy_reader(tenant, new_role(tenant, "till", ("Allow", "*", "*")), **ONE_TRY)
+    new_secret(tenant, value="sk_live_4242")
+    for _ in range(10):
+        tenant.cli("key", "create", "--may", "read", *(f"--function={number:064}" for number in range(50)))
+    # Only a copy with some of those keys is this large, and it was made after the secret.
+    eventually(lambda: saved.stat().st_size > 20_000)
+
+    cluster.kill_all("etcd")
+    cluster.cli("node", "stop", "frontend-0")
+    cluster.cli("node", "start", "frontend-0")
+    cluster.until_ready("frontend-0")
+
+    eventually(lambda: tenant.http("POST", "/2015-03-31/functions/sample/invocations").status == 200)
+    assert read(tenant) == "sk_live_4242"
+    assert read(tenant, "missing") == "ResourceNotFoundException"
+    assert b"sk_live_4242" not in saved.read_bytes()
+
+
+def test_a_run_reads_no_secret_once_its_tenant_is_suspended(cluster, tenant):
+    waits = "import index, reader\nhandler = lambda *call: index.handler(*call) and reader.handler(*call)"
+    files = {"index.py": (SAMPLES / "python/index.py").read_text(), "reader.py": PYTHON, "waits.py": waits}
+    role = new_role(tenant, "till", ("Allow", "*", new_secret(tenant)))
+    tenant.deploy(code=zip_of(files), Handler="waits.handler", Role=role, Timeout=120)
+    event = {"service": "secretsmanager", "call": "get_secret_value", "with": {"SecretId": "shop/card"}}
+
+    with ThreadPoolExecutor() as pool, Hold() as hold:
+        run = pool.submit(tenant.invoke, event=event | hold.event)
+        eventually(lambda: hold.runs)
+        cluster.cli("tenant", "suspend", tenant.name)
+
+    assert run.result().result == "AccessDeniedException"
