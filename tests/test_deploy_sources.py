@@ -7,7 +7,7 @@ import shutil
 
 import pytest
 from harness import run, skip_unless
-from test_commands import answer_with, cli, folder, refusal, write  # noqa: F401
+from test_commands import answer_with, cli, deploy_with, folder, refusal, write  # noqa: F401
 from test_deploy import deployed, index, publish  # noqa: F401
 
 # ruff: noqa: F811
@@ -187,3 +187,22 @@ def test_bundling_changes_no_modules_meaning(tenant, cli, folder):
 
     write(folder, {"prices/seat.cjs": "module.exports = () => require('path').sep"})
     assert deployed(cli) == "/"
+
+
+@pytest.mark.parametrize(
+    "files",
+    [
+        {
+            "Cargo.toml": '[package]\nname = "parts"\nedition = "2021"\n[workspace]',
+            "src/lib.rs": 'pub const WORD: &str = "it was built";',
+            "src/main.rs": 'fn main() { println!("{}", parts::WORD) }',
+        },
+        {"go.mod": "module parts\n", "main.go": 'package main\nfunc main() { println("it was built") }'},
+    ],
+    ids=["rust", "go"],
+)
+def test_a_program_is_built_and_its_sources_are_left_alone(tenant, folder, files):
+    write(folder, files)
+
+    assert "it was built" in deploy_with(tenant, folder, None, runtime="provided.al2023").stderr
+    assert {name: (folder / name).read_text() for name in files} == files

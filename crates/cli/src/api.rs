@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use bytes::Bytes;
+use futures::TryFutureExt;
 use http::{Method, Request, Response};
+use http_body_util::BodyExt;
 use indicatif::ProgressBar;
 use model::{KeyPair, Role, Secret};
 use reqwest::ClientBuilder;
@@ -184,10 +186,10 @@ impl Api {
             let is_read = request.method() == Method::GET || logs_signer.is_some();
             let patience = Duration::from_secs(if Some(endpoint) == endpoints.last() { 50 } else { 10 });
             *signed.timeout_mut() = Some(if is_read { patience } else { longest_wait(&request) });
-            match self.http.execute(signed).await {
+            match self.http.execute(signed).and_then(read_whole).await {
                 Ok(answer) => {
                     last_to_answer().clone_from(endpoint);
-                    return self.note_changes(is_read, accept(answer).await);
+                    return self.note_changes(is_read, accept(answer));
                 }
                 Err(error) if error.is_connect() || is_read => {
                     let cause = anyhow!(error).root_cause().to_string();
@@ -239,22 +241,24 @@ fn longest_wait(request: &Request<Bytes>) -> Duration {
     Duration::from_secs(sending + MAX_CHANGE_S + if is_run { MAX_RUN_S } else { 0 })
 }
 
-async fn accept(answer: reqwest::Response) -> Result<Response<Bytes>> {
-    let (status, headers) = (answer.status(), answer.headers().clone());
-    let body = answer.bytes().await?;
+async fn read_whole(answer: reqwest::Response) -> reqwest::Result<Response<Bytes>> {
+    let (head, body) = Response::<reqwest::Body>::from(answer).into_parts();
+    Ok(Response::from_parts(head, body.collect().await?.to_bytes()))
+}
+
+fn accept(answer: Response<Bytes>) -> Result<Response<Bytes>> {
+    let (status, headers, body) = (answer.status(), answer.headers(), answer.body());
     if !status.is_success() {
         let kind =
             headers.get("x-amzn-errortype").and_then(|kind| kind.to_str().ok()).unwrap_or(status.as_str());
-        let fields: serde_json::Value = serde_json::from_slice(&body).unwrap_or_default();
+        let fields: serde_json::Value = serde_json::from_slice(body).unwrap_or_default();
         let message = fields["message"].as_str().or(fields["Message"].as_str());
         bail!(Refusal {
             kind: kind.into(),
-            message: message.unwrap_or(&String::from_utf8_lossy(&body)).into()
+            message: message.unwrap_or(&String::from_utf8_lossy(body)).into()
         });
     }
-    let mut response = Response::new(body);
-    (*response.status_mut(), *response.headers_mut()) = (status, headers);
-    Ok(response)
+    Ok(answer)
 }
 
 fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T> {

@@ -11,6 +11,7 @@ mod java;
 mod lambda;
 mod logs;
 mod manage;
+mod native;
 mod npm;
 mod npm_lock;
 mod pack;

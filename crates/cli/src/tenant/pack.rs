@@ -20,7 +20,7 @@ use zip::{DateTime, ZipWriter};
 
 use super::ignore_rules::IGNORE_FILE;
 use super::project::Project;
-use super::{java, npm, python, sources, typescript};
+use super::{java, native, npm, python, sources, typescript};
 use crate::files;
 use crate::output::note;
 
@@ -32,8 +32,10 @@ pub fn pack(folder: &Path, project: &Project, progress: &ProgressBar) -> Result<
     fs::create_dir(stage)?;
     let mut packages = None;
     match project.runtime.language() {
-        Language::Provided if folder.join("go.mod").exists() => build_go(folder, stage, progress)?,
-        Language::Provided if folder.join("Cargo.toml").exists() => build_rust(folder, stage, progress)?,
+        Language::Provided if folder.join("go.mod").exists() => native::build_go(folder, stage, progress)?,
+        Language::Provided if folder.join("Cargo.toml").exists() => {
+            native::build_rust(folder, stage, progress)?
+        }
         Language::Java => {
             copy_sources(folder, project, stage, progress)?;
             java::check_handler(stage, project)?;
@@ -140,36 +142,6 @@ fn check_script(path: &Path) -> Result<()> {
         bytes.starts_with(b"#!") && script.split('\n').next().is_some_and(|line| !line.contains('\r')),
         "bootstrap has a byte order mark or CRLF line ends, so Linux can't run it; save it as plain UTF-8 with LF"
     );
-    Ok(())
-}
-
-fn build_go(folder: &Path, stage: &Path, progress: &ProgressBar) -> Result<()> {
-    progress.set_message("Building with go");
-    if !folder.join("go.sum").exists() {
-        run(Command::new("go").args(["mod", "tidy"]).current_dir(folder))?;
-    }
-    let mut go = Command::new("go");
-    go.args(["build", "-trimpath", "-buildvcs=false", "-ldflags=-s", "-tags=lambda.norpc", "-o"]);
-    run(go.arg(stage.join("bootstrap")).envs([("GOOS", "linux"), ("CGO_ENABLED", "0")]).current_dir(folder))?;
-    Ok(())
-}
-
-fn build_rust(folder: &Path, stage: &Path, progress: &ProgressBar) -> Result<()> {
-    progress.set_message("Building with cargo");
-    let mut cargo = Command::new("cargo");
-    // Static, as the workers' C library may be older than this machine's.
-    cargo.args([
-        "rustc",
-        "--release",
-        "--message-format=json-render-diagnostics",
-        "--",
-        "-Ctarget-feature=+crt-static",
-    ]);
-    let messages = run(cargo.current_dir(folder))?;
-    let executable =
-        |line| Some(serde_json::from_str::<Value>(line).ok()?["executable"].as_str()?.to_owned());
-    let program = messages.lines().rev().find_map(executable).context("cargo built no program")?;
-    fs::copy(program, stage.join("bootstrap"))?;
     Ok(())
 }
 
