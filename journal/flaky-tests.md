@@ -175,3 +175,12 @@ The reader was a model that had written none of them.
 
 **A wrong guess.** We first took those 30 s for a broker's wait for the paused controller, and made the producers early. In one run of eight a producer had no ID yet
 when the broker was paused, and waited its whole minute.
+
+## Failures that were seen at 0.3.0
+
+| Test | Cause | Since then |
+|---|---|---|
+| `test_a_worker_that_dies_says_so_in_the_logs_of_the_functions_that_were_printing` | A worker listed functions that had only a standby template there | Fixed in the system |
+| `test_a_neighbours_unpacked_files_leave_room_for_a_run` | [Three faults](neighbours.md) of the cache of code | Fixed in the system |
+| `test_no_more_starts_are_begun_for_inits_that_wait_for_a_core` | The test made a file in a sandbox's `/tmp` as root. If the template was ready in time the sandbox was a clone, in whose `/tmp` root has no ID. A forced clone gave `EOVERFLOW`, and a fresh process did not | The file is made as the sandbox's user. No assertion changed |
+| `test_failover`, `test_stale_host` | Seen only at a load of up to 220. The lab sends at a fixed rate, so this is probably [starvation](bugs/starved_machine_fails_invokes.md), but neither run was traced | Unchanged, and open |

@@ -207,7 +207,7 @@ def test_no_more_starts_are_begun_for_inits_that_wait_for_a_core(own_cluster):
         eventually(lambda: add_an_init_that_spins() or inits.runs >= 2)
         eventually(refuses_starts)
         (cgroup_of(busy, "cpu") / "cpu.shares").write_text("262144")
-        Path(f"/proc/{busy}/root/tmp/spin").touch()
+        run.touch("spin")
 
         assert refuses_starts()
 

@@ -1,6 +1,7 @@
 import contextlib
 import errno
 import os
+import subprocess
 import uuid
 
 
@@ -27,6 +28,12 @@ class Hold:
     def pids(self):
         """One of each run's processes."""
         return [int(file.split("/")[2]) for file in self._files()]
+
+    def touch(self, name):
+        """Makes a file in each run's /tmp, as its own user. In a clone's, this machine's root has no ID to own one."""
+        for file in self._files():
+            owner, folder = os.stat(file), os.path.dirname(file)
+            subprocess.run(["touch", name], cwd=folder, user=owner.st_uid, group=owner.st_gid, check=True)
 
     def release(self):
         for file in self._files():
