@@ -109,3 +109,18 @@ def test_a_replacement_of_the_authority_that_is_cut_short_in_its_last_round_is_o
 
     assert (cluster.dir / "secrets/ca.pem").read_text() == authority
     assert not (cluster.dir / "secrets/replacement.json").exists()
+
+
+def test_a_tenants_limit_goes_below_what_it_has_provisioned_only_to_stop_it(cluster, tenant, client):
+    def provision(count):
+        client.put_provisioned_concurrency_config(
+            FunctionName="sample", Qualifier="1", ProvisionedConcurrentExecutions=count
+        )
+
+    tenant.deploy(Publish=True)
+    provision(3)
+
+    assert "3 provisioned" in refusal(cluster, "tenant", "limit", tenant.name, 2)
+    cluster.cli("tenant", "limit", tenant.name, 0)
+    provision(2)
+    cluster.cli("tenant", "limit", tenant.name, 2)

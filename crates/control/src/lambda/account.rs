@@ -3,10 +3,11 @@
 use axum::Json;
 use axum::http::StatusCode;
 use axum::routing::{get, put};
-use model::{Account, Function, limits};
+use model::{Account, limits};
 use serde::Deserialize;
 use serde_json::json;
 
+use super::ProvisioningCheck;
 use super::Reply;
 use super::named::Named;
 use crate::Routes;
@@ -49,6 +50,7 @@ async fn reserve(named: Named, Body(request): Body<Reservation>) -> Reply {
     let wanted = request.reserved_concurrent_executions;
     let wanted = in_range("reservedConcurrentExecutions", wanted, 0..=i32::MAX.into())? as u32;
     let edit = |account: &mut Account| {
+        let limits = ProvisioningCheck::before(account);
         named.function_in(account)?.reserved_concurrency = None;
         let free = account.unreserved_concurrency();
         if wanted > free {
@@ -59,20 +61,20 @@ async fn reserve(named: Named, Body(request): Body<Reservation>) -> Reply {
             )));
         }
         named.function_in(account)?.reserved_concurrency = Some(wanted);
-        if wanted > 0 {
-            super::provisioned::check_limits(account)?;
-        }
+        limits.after(account)?;
         Ok(Json(json!({ "ReservedConcurrentExecutions": wanted })))
     };
     named.caller.edit(edit).await
 }
 
 async fn release(named: Named) -> Result<StatusCode> {
-    let edit = |function: &mut Function| {
-        function.reserved_concurrency = None;
-        Ok(StatusCode::NO_CONTENT)
+    let named = named.unqualified()?;
+    let edit = |account: &mut Account| {
+        let limits = ProvisioningCheck::before(account);
+        named.function_in(account)?.reserved_concurrency = None;
+        limits.after(account).map(|()| StatusCode::NO_CONTENT)
     };
-    named.unqualified()?.edit(edit).await
+    named.caller.edit(edit).await
 }
 
 async fn read_reservation(named: Named) -> Reply {

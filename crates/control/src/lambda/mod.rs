@@ -29,6 +29,7 @@ use axum::Json;
 use axum::http::StatusCode;
 use serde_json::Value;
 
+pub use self::provisioned::ProvisioningCheck;
 use crate::Routes;
 use crate::error::{Error, Result};
 

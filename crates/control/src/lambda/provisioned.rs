@@ -1,5 +1,7 @@
 //! Lambda's provisioned concurrency: sandboxes that the partition's owner keeps ready for a version or alias.
 
+use std::collections::BTreeMap;
+
 use axum::Json;
 use axum::http::StatusCode;
 use axum::routing::get;
@@ -32,42 +34,65 @@ async fn put(named: Named, Body(request): Body<Request>) -> Result<(StatusCode, 
     let sandboxes = in_range("provisionedConcurrentExecutions", wanted, 1..=i32::MAX.into())? as u32;
     let provisioned = Provisioned { sandboxes, modified_unix_ms: unix_ms() };
     let edit = |account: &mut Account| {
+        let limits = ProvisioningCheck::before(account);
         let function = named.function_in(account)?;
         if named.version_in(function)?.number == VersionNumber::Latest {
             return Err(unpublished());
         }
         function.provisioned.insert(key.clone(), provisioned);
-        check_limits(account)
+        limits.after(account)
     };
     named.caller.edit(edit).await?;
     Ok((StatusCode::ACCEPTED, Json(describe(provisioned, 0))))
 }
 
-/// No more may be provisioned than may run.
-pub fn check_limits(account: &Account) -> Result<()> {
-    let mut unreserved = 0;
+/// No more may be provisioned than may run. A change that only lessens an excess passes.
+pub struct ProvisioningCheck(BTreeMap<Option<String>, Pool>);
+
+#[derive(Clone, Copy, Default)]
+struct Pool {
+    provisioned: u64,
+    limit: u64,
+}
+
+impl ProvisioningCheck {
+    pub fn before(account: &Account) -> Self {
+        Self(pools(account))
+    }
+
+    pub fn after(&self, account: &Account) -> Result<()> {
+        let excess = |pool: &Pool| pool.provisioned.saturating_sub(pool.limit);
+        let is_worse = |(name, pool): &(Option<String>, Pool)| {
+            // A limit of none is how a function or an account is stopped in an emergency.
+            let is_stopped = account.tenant.concurrency == 0 || name.is_some() && pool.limit == 0;
+            let old = self.0.get(name).copied().unwrap_or_default();
+            excess(pool) > excess(&old)
+                && (!is_stopped || name.is_none() && pool.provisioned > old.provisioned)
+        };
+        let Some((function, Pool { provisioned, limit })) = pools(account).into_iter().find(is_worse) else {
+            return Ok(());
+        };
+        Err(Error::invalid(match function {
+            Some(name) => format!(
+                "{name} would have {provisioned} provisioned but only {limit} reserved concurrent executions"
+            ),
+            None => format!(
+                "Functions without reserved concurrency would have {provisioned} provisioned executions, \
+                 but the account has only {limit} unreserved. Provision less, or ask the operator for a higher limit."
+            ),
+        }))
+    }
+}
+
+/// By the name of the function that has reserved it.
+fn pools(account: &Account) -> BTreeMap<Option<String>, Pool> {
+    let (mut pools, unreserved) = (BTreeMap::<_, Pool>::new(), account.unreserved_concurrency());
     for function in account.functions.values() {
-        let provisioned: u64 = function.provisioned.values().map(|config| u64::from(config.sandboxes)).sum();
-        match function.reserved_concurrency {
-            None => unreserved += provisioned,
-            Some(reserved) if provisioned > reserved.into() && reserved > 0 => {
-                return Err(Error::invalid(format!(
-                    "{} would have {provisioned} provisioned but only {reserved} reserved concurrent executions",
-                    function.name
-                )));
-            }
-            // Reserving none is how a function is stopped in an emergency, so nothing stands in its way.
-            Some(_) => {}
-        }
+        let pool = pools.entry(function.reserved_concurrency.map(|_| function.name.to_string())).or_default();
+        pool.limit = function.reserved_concurrency.unwrap_or(unreserved).into();
+        pool.provisioned += function.provisioned.values().map(|it| u64::from(it.sandboxes)).sum::<u64>();
     }
-    let limit = account.unreserved_concurrency();
-    if unreserved > limit.into() {
-        return Err(Error::invalid(format!(
-            "Functions without reserved concurrency would have {unreserved} provisioned executions, \
-             but the account has only {limit} unreserved. Provision less, or ask the operator for a higher limit."
-        )));
-    }
-    Ok(())
+    pools
 }
 
 /// Lambda gives both calls one path, and the listing has no qualifier.

@@ -17,6 +17,7 @@ use serde_json::{Value, json};
 use super::{Destination, deletion, existing, partitions_with_hosts};
 use crate::caller::{Caller, Operator};
 use crate::error::{Error, Result};
+use crate::lambda::ProvisioningCheck;
 use crate::request::{Body, Path, in_range, plain_name};
 use crate::{Control, Routes, keys};
 
@@ -103,7 +104,9 @@ async fn set_limit(
         if concurrency < reserved {
             return Err(Error::invalid(format!("The tenant's functions have reserved {reserved}")));
         }
+        let limits = ProvisioningCheck::before(account);
         account.tenant.concurrency = concurrency;
+        limits.after(account)?;
         Ok(Json(summary(account)))
     };
     tenant.edit(edit).await
