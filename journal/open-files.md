@@ -53,9 +53,9 @@ On the quiet machine, with `SnapStart` and 20,000 files, no start lacked a file 
 | Two at once | 1 | **0.58%, with 503.** The old rule had failed none in three runs, though it ran out of files |
 
 16,710 files were open in the last, so by arithmetic every seat was taken. Beside the other tenants and the owner's headroom, each sale can lease about 2,400. At 2,000 buyers a second, that covers a stall of 0.2 s.
-Before, a further lease had a seat, and could wait on the worker for one of its version's sandboxes. Two ways to get that back are untried:
+Before, a further lease had a seat, and could wait on the worker for one of its version's sandboxes. So a caller that finds its partition full now asks again, for as long as it could have waited on a worker.
+Each version has a retry budget for that, which its ended leases fill, so a flood and a queue behind long runs are still refused at once. `a_sale_that_fills_the_seats_waits_out_a_burst_but_not_a_flood` shows both.
 
-- Let a caller that finds its partition full ask again for a moment, as one below its share does.
-- Carry a sandbox's output on a socket that many share. Two files for each would give 7,900 seats.
+It is untried to carry a sandbox's output on a socket that many share. Two files for each would give 7,900 seats.
 
 Giving seats 14/16 would add only 390, and halve the connections to the API.

@@ -8,7 +8,7 @@ use model::{Answer, InvokeError, Outcome, PartitionId, RequestId, VersionId};
 use protocol::*;
 
 use crate::time::{EVENT_TIMEOUT_TOLERANCE, LEASE_SLACK, at_least};
-use crate::tuning::{MIN_QUEUE_TIMEOUT, PERMIT_TERM};
+use crate::tuning::{MIN_QUEUE_TIMEOUT, PERMIT_TERM, queue_timeout};
 use crate::{IssuedPermit, Time};
 
 /// The worker times a run out this long before the deadline, so that its word arrives first.
@@ -19,7 +19,7 @@ const LAST_MOMENT: Duration = Duration::from_millis(5);
 const MIN_BUDGET: Duration = Duration::from_millis(150);
 /// How long a worker has to accept an offer. It doubles for each that lapses, in case all are slow.
 const PING_TIMEOUT: Duration = Duration::from_millis(80);
-/// How long the owner is asked again while silent hosts fill the limit, or other tenants' runs fill the seats.
+/// How long the owner is asked again while silent hosts fill the limit.
 const MAX_WAIT_FOR_ROOM: Duration = Duration::from_secs(1);
 /// How many workers may lack the room before the client is told.
 const MAX_SHORTFALLS: u32 = 3;
@@ -244,9 +244,12 @@ impl Call {
                 self.partition = partition;
                 self.retry(now)
             }
-            CallEvent::Denied(Denial::Because(InvokeError::HostsSilent) | Denial::Crowded)
-                if now < self.before_deadline(2 * MIN_BUDGET).min(self.asking_since + MAX_WAIT_FOR_ROOM) =>
+            CallEvent::Denied(Denial::Because(InvokeError::HostsSilent))
+                if self.may_wait(MAX_WAIT_FOR_ROOM, now) =>
             {
+                self.retry(now)
+            }
+            CallEvent::Denied(Denial::Crowded) if self.may_wait(queue_timeout(self.timeout), now) => {
                 self.retry(now)
             }
             CallEvent::Denied(Denial::Crowded) => Step::Finish(Err(InvokeError::OutOfCapacity)),
@@ -378,6 +381,10 @@ impl Call {
     fn answer(&mut self, outcome: Outcome) -> Step {
         let grant = self.grant.take().expect("an outcome follows a grant");
         Step::Finish(Ok(Answer { version: grant.number, outcome }))
+    }
+
+    fn may_wait(&self, longest: Duration, now: Time) -> bool {
+        now + MIN_BUDGET < self.last_start() && now < self.asking_since + longest
     }
 
     fn last_start(&self) -> Time {

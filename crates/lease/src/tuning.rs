@@ -46,6 +46,10 @@ pub const DEMAND_HALF_LIFE: Duration = ms(10_000);
 /// and at once if the queue is expected to take nearly that long.
 pub const MIN_QUEUE_TIMEOUT: Duration = ms(1000);
 pub const MAX_QUEUE_TIMEOUT: Duration = ms(3000);
+/// How long an invoke that has `budget` to run may wait for a seat, or for its start to begin.
+pub fn queue_timeout(budget: Duration) -> Duration {
+    (budget / 3).clamp(MIN_QUEUE_TIMEOUT, MAX_QUEUE_TIMEOUT)
+}
 /// An invoke that still waits on the platform this near its deadline is refused, so that its caller can say
 /// that nothing ran.
 pub const REFUSAL_MARGIN: Duration = ms(200);
@@ -80,6 +84,11 @@ pub const IN_USE_FOR: Duration = ms(10_000);
 pub const SMALL_BURST: u32 = 16;
 /// A tenant may hold this much that can't be evicted for each unit that is left for others, so 15/16 at most.
 pub const MAX_HELD_PER_AVAILABLE: u64 = 15;
+/// A tenant over its fair share that finds no seat may ask again, within its version's retry budget. Each lease that ends adds this
+/// many tries. So invokes wait out a stall while seats turn over, and are refused at once behind long runs or in a flood.
+pub const SEAT_RETRIES_PER_LEASE: u32 = 4;
+/// That budget holds at most this many tries for each of the version's seats.
+pub const MAX_SEAT_RETRIES_PER_SEAT: u32 = 32;
 /// About what an init allocates before a reading has seen it and an eviction has freed as much.
 pub const ROOM_PER_START: u64 = 32 << 20;
 /// A start that has held its permit this long no longer counts against other tenants' starts.

@@ -94,8 +94,7 @@ pub enum Denial {
     NotNow,
     /// As far as this node knows, the tenant lives there.
     Moved(PartitionId),
-    /// Every seat is leased, but the tenant has less than its fair share. Those who have more get no new leases
-    /// meanwhile, so a seat is free as soon as one of their runs ends.
+    /// Every seat is leased, but one may soon be free: the tenant has less than its fair share, or its own runs keep ending.
     Crowded,
     Because(InvokeError),
 }

@@ -316,7 +316,7 @@ impl Scheduler {
         let brought = run.start.as_ref().filter(|version| version.id == run.lease.version);
         let version = brought.or(known).ok_or(Refusal::Gone)?;
         // The margin covers the error of the estimate, so that few invokes are refused only after they have waited.
-        let max_wait = waiters::queue_timeout(budget) * 3 / 4;
+        let max_wait = lease::tuning::queue_timeout(budget) * 3 / 4;
         if !self.memory.admits(version.tenant) || self.expected_wait(version) > max_wait {
             return Err(Refusal::NoRoom);
         }

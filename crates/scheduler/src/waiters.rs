@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lease::Time;
 use lease::time::HEARTBEAT;
-use lease::tuning::{MAX_QUEUE_TIMEOUT, MIN_QUEUE_TIMEOUT, REFUSAL_MARGIN, UNCLAIMED_START_TIMEOUT};
+use lease::tuning::{REFUSAL_MARGIN, UNCLAIMED_START_TIMEOUT, queue_timeout};
 use model::{Version, VersionId};
 use protocol::{Refusal, SeatState};
 
@@ -54,11 +54,6 @@ impl ServiceRate {
     pub fn time_to_serve(&self, waiters: usize) -> Duration {
         self.mean_interval * waiters as u32
     }
-}
-
-/// How long an invoke that has `budget` to run may wait for its start to begin.
-pub fn queue_timeout(budget: Duration) -> Duration {
-    (budget / 3).clamp(MIN_QUEUE_TIMEOUT, MAX_QUEUE_TIMEOUT)
 }
 
 impl Waiter {

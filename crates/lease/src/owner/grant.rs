@@ -103,10 +103,13 @@ impl Owner {
         let mut id = match self.choose_seat(&resolved, spread, caller, acquire, context) {
             Ok(id) => id,
             Err(denial) => {
+                let version = resolved.version.id;
                 if denial != Denial::NotNow {
-                    self.failed_searches.increment(resolved.version.id);
+                    self.failed_searches.increment(version);
                 }
-                return Err(Setback::Denied(denial));
+                let may_wait =
+                    denial == Denial::Because(InvokeError::OutOfCapacity) && self.seats.take_retry(version);
+                return Err(Setback::Denied(if may_wait { Denial::Crowded } else { denial }));
             }
         };
         let is_cold = |id: SeatId| !matches!(self.seats[id].state, State::Idle { version, .. } if version == resolved.version.id);

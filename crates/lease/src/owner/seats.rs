@@ -11,6 +11,7 @@ use super::member::MemberIndex;
 use super::work::{Usage, Work};
 use crate::budget::Shares;
 use crate::table::Table;
+use crate::tuning::{MAX_SEAT_RETRIES_PER_SEAT, SEAT_RETRIES_PER_LEASE};
 use crate::{CallerId, Time};
 
 /// Working out the shares takes a look at every tenant, so it is done only this often while all seats change hands.
@@ -99,6 +100,8 @@ pub struct Stock {
     pub idle: u32,
     pub starting: u32,
     pub running: u32,
+    /// How many more invokes that find no seat may be told to ask again.
+    retry_budget: u32,
 }
 
 const IDLE: usize = 0;
@@ -281,6 +284,12 @@ impl Seats {
         self.versions.get(&version).copied().unwrap_or_default()
     }
 
+    /// False if the version's retry budget is used up.
+    pub fn take_retry(&mut self, version: VersionId) -> bool {
+        let stock = self.versions.get_mut(&version).filter(|stock| stock.retry_budget > 0);
+        stock.map(|stock| stock.retry_budget -= 1).is_some()
+    }
+
     pub fn versions(&self) -> impl Iterator<Item = VersionId> {
         self.versions.keys().copied()
     }
@@ -419,7 +428,14 @@ impl Seats {
             }
             State::Idle { version, .. } => self.unlink(id, version, IDLE).idle -= 1,
             State::Starting { version, .. } => self.unlink(id, version, STARTING).starting -= 1,
-            State::Leased(run) => self.versions.entry(run.version).or_default().running -= 1,
+            State::Leased(run) => {
+                let stock = self.versions.entry(run.version).or_default();
+                stock.running -= 1;
+                if matches!(state, State::Idle { .. } | State::Starting { .. }) {
+                    let most = MAX_SEAT_RETRIES_PER_SEAT * (stock.total() + 1);
+                    stock.retry_budget = most.min(stock.retry_budget + SEAT_RETRIES_PER_LEASE);
+                }
+            }
         }
         match state {
             State::Empty => {

@@ -190,3 +190,18 @@ fn retiring_all_of_a_partitions_workers_frees_their_slots_though_it_has_no_owner
     world.wait(secs(10));
     assert_eq!((world.roster(), world.try_to_buy()), (0, Ok(Success)));
 }
+
+#[test]
+fn a_sale_that_fills_the_seats_waits_out_a_burst_but_not_a_flood() {
+    let mut world = World::selling(Setup { seats: 20, ..roomy(2) }, 1000, 10);
+    let sell = |world: &mut World, buyers: usize, gap| -> Vec<_> {
+        (0..buyers).map(|_| (world.buy(secs(1)), world.wait(gap)).0).collect()
+    };
+    sell(&mut world, 300, ms(33));
+
+    let calls = [sell(&mut world, 20, ms(0)), sell(&mut world, 100, ms(33))].concat();
+
+    calls.into_iter().for_each(|call| assert_eq!(world.outcome(call), Ok(Success)));
+    let last = *sell(&mut world, 900, ms(0)).last().unwrap();
+    assert_eq!(world.judge.call(last).answer, Some(Err(InvokeError::OutOfCapacity)));
+}
