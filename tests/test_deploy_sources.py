@@ -206,3 +206,15 @@ def test_a_program_is_built_and_its_sources_are_left_alone(tenant, folder, files
 
     assert "it was built" in deploy_with(tenant, folder, None, runtime="provided.al2023").stderr
     assert {name: (folder / name).read_text() for name in files} == files
+
+
+def test_a_commit_of_a_local_repository_is_not_replaced_by_its_folder(cli, folder, tmp_path):
+    cli("init")
+    shared = tmp_path / "shared"
+    write(shared, {"pyproject.toml": SETUPTOOLS.format("shared"), "prices.py": "SEAT = 80"})
+    for command in "init -b main", "add .", "-c user.name=test -c user.email=test@shop.test commit -m First":
+        run("git", *command.split(), cwd=shared)
+    write(tmp_path, {"shared/prices.py": "SEAT = 1", "shop/requirements.txt": f"git+{shared.as_uri()}@main"})
+    answer_with(folder, "__import__('prices').SEAT")
+
+    assert deployed(cli) == 80

@@ -55,8 +55,9 @@ pub fn pack(folder: &Path, project: &Project, progress: &ProgressBar) -> Result<
         }
         Language::Node => {
             copy_sources(folder, project, stage, progress)?;
-            typescript::check_none_is_compiled(stage)?;
-            typescript::compile(folder, project.handler(), stage, progress)?;
+            // This must not see the bundle, but esbuild's own errors are reported first.
+            let checked = typescript::check_none_is_compiled(stage);
+            typescript::compile(folder, project.handler(), stage, progress).and(checked)?;
             npm::install(folder, project.runtime, stage, progress)?;
         }
     }

@@ -15,6 +15,8 @@ pub struct Installed {
     /// It was named by a URL or a path, and not looked up on an index.
     pub is_direct: bool,
     pub source: Option<PathBuf>,
+    /// Its source is a folder as it is, and not a commit or an archive.
+    pub is_from_folder: bool,
     pub is_for_this_machine: bool,
     pythons: Option<VersionSpecifiers>,
     metadata: PathBuf,
@@ -36,6 +38,7 @@ impl Installed {
                 name: package_name(name),
                 version: version.into(),
                 is_direct: origin.is_some(),
+                is_from_folder: origin.as_ref().is_some_and(|origin| origin.get("dir_info").is_some()),
                 source: origin.and_then(|origin| local_path(origin["url"].as_str()?)),
                 is_for_this_machine: was_built
                     && fields(&path.join("WHEEL"), "Tag")?.iter().any(|tag| tag.contains("-linux_")),

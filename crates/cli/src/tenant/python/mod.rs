@@ -112,8 +112,11 @@ pub fn install(folder: &Path, runtime: Runtime, stage: &Path, progress: &Progres
         progress.suspend(|| note!("{line}"));
     }
     let mut installed = Installed::all_in(stage)?;
-    let sources = installed.iter().filter_map(|package| package.source.as_ref()?.canonicalize().ok());
-    rebuild(sources.filter(|it| it.is_dir() && !copies.holds(it)).collect(), reinstall, stage)?;
+    let sources = installed
+        .iter()
+        .filter(|it| it.is_from_folder)
+        .filter_map(|it| it.source.as_ref()?.canonicalize().ok());
+    rebuild(sources.filter(|it| !copies.holds(it)).collect(), reinstall, stage)?;
     for source in installed.iter_mut().filter_map(|package| package.source.as_mut()) {
         *source = copies.to_originals(&source.to_string_lossy()).into();
     }
