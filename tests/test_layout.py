@@ -124,3 +124,16 @@ def test_a_tenants_limit_goes_below_what_it_has_provisioned_only_to_stop_it(clus
     cluster.cli("tenant", "limit", tenant.name, 0)
     provision(2)
     cluster.cli("tenant", "limit", tenant.name, 2)
+
+
+def test_a_partition_goes_to_the_node_that_is_named_though_nodes_have_different_files(machines):
+    machines.partitions = 1
+    rest = STORES.replace("placement-0", "placement-1 placement-2")
+    start(machines, stores=f"{rest} placement-0", work="worker-0")
+    machines.install("stores").cli("node", "stop", "placement-0")
+    machines.configure(stores=rest, work="worker-0")
+    machines.install("stores").cli("node", "restart", "control-0")
+    machines.until_serving()
+
+    for heir in "placement-1", "placement-2":
+        assert f"{heir} owns partition 0" in machines.cli("partition", "hand-over", 0, "--to", heir).stdout

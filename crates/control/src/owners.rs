@@ -199,7 +199,10 @@ impl Owners {
         let mut queries = self.queries.subscribe();
         loop {
             tokio::select! {
-                query = queries.recv() => query.iter().for_each(|query| link.send(query)),
+                query = queries.recv() => match query {
+                    Ok(Query::TakeOver { node: heir, .. }) if heir != node => {}
+                    query => query.iter().for_each(|query| link.send(query)),
+                },
                 answer = answers.recv() => match answer {
                     Ok(Answer::Applied { partition, tenant, revision }) => {
                         _ = self.applied.send((partition, tenant, revision));

@@ -40,11 +40,13 @@ pub enum Query {
         tenant: TenantId,
         since: u64,
     },
-    /// An operator wants this node, and no other that hears this, to bid for the partition.
+    /// An operator wants a node to bid for the partition.
     TakeOver {
         partition: PartitionId,
         /// The one that is to end. A paused node may read this long after it has.
         epoch: Epoch,
+        /// Its place in the sender's cluster file, which may differ from the receiver's. From version 11 only that node is
+        /// sent this, and ignores the field.
         node: PlacementId,
     },
     /// Has this key of the tenant's been revoked? Only the tenant's owner answers.

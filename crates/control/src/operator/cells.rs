@@ -7,7 +7,7 @@ use axum::http::StatusCode;
 use axum::routing::put;
 use catalog::Change;
 use model::{Catalog, HostId, HostOrder, PartitionId, PartitionRecord, PlacementId, Role};
-use protocol::Condition;
+use protocol::{Condition, PartitionStatus};
 use serde::Deserialize;
 
 use super::layout::{LayoutCheck, Zones};
@@ -129,10 +129,11 @@ async fn hand_over(
     while Instant::now() < deadline {
         let catalog = control.catalog().await.map_err(|error| failure(error, has_asked))?;
         let cell = &catalog.cell(partition).cell;
-        if cell.owner == heir {
+        let claim = current_claim(&control, partition, cell).await;
+        if claim.as_ref().is_some_and(|(owner, _)| *owner == heir) {
             return Ok(StatusCode::NO_CONTENT);
         }
-        silent = if force { None } else { silent_host(&control, partition, cell).await };
+        silent = claim.filter(|_| !force).and_then(|(_, claim)| silent_host(&claim, cell));
         if silent.is_none() {
             check_client_is_waiting().await.map_err(|error| failure(error, has_asked))?;
             control.owners.ask_to_take_over(partition, cell.epoch, heir);
@@ -152,14 +153,19 @@ async fn hand_over(
     })
 }
 
-/// Also `None` if the owner does not answer, since a hand-over is then the cure.
-async fn silent_host(control: &Control, partition: PartitionId, cell: &PartitionRecord) -> Option<HostId> {
-    let mut claims = control.owners.status().await.into_iter().flat_map(|(_, claims)| claims);
-    let claim =
-        claims.find(|claim| (claim.partition, claim.epoch) == (partition, cell.epoch) && claim.serving)?;
-    claim
-        .hosts
-        .iter()
-        .find(|host| host.condition == Condition::Silent && !cell.stopped.contains(&host.host))
-        .map(|host| host.host)
+/// The node that says that it owns the partition. The record names it only by its place in its own cluster file.
+async fn current_claim(
+    control: &Control,
+    partition: PartitionId,
+    cell: &PartitionRecord,
+) -> Option<(PlacementId, PartitionStatus)> {
+    let answers = control.owners.status().await.into_iter();
+    let mut claims = answers.flat_map(|(node, claims)| claims.into_iter().map(move |claim| (node, claim)));
+    claims.find(|(_, claim)| (claim.partition, claim.epoch) == (partition, cell.epoch))
+}
+
+/// `None` if the owner does not serve, since a hand-over is then the cure.
+fn silent_host(claim: &PartitionStatus, cell: &PartitionRecord) -> Option<HostId> {
+    let mut hosts = claim.hosts.iter().filter(|_| claim.serving);
+    hosts.find(|it| it.condition == Condition::Silent && !cell.stopped.contains(&it.host)).map(|it| it.host)
 }
