@@ -101,8 +101,19 @@ async function main() {
 
   if (!["1", "true"].includes(SETTINGS.AWS_LAMBDA_NODEJS_NO_GLOBAL_AWSLAMBDA)) addLambdasGlobal();
 
-  const { handler, compileCache = "" } = await initialize();
-  serveEvents(handler, compileCache);
+  const steps = await prepareImport();
+  // In a promise's callback, the import's own promises would run before its `process.nextTick`, unlike in plain Node.
+  setImmediate(() => importAndServe(steps).catch(failInit));
+}
+
+/** Every kind of start comes this way, so the handler always runs in the asynchronous context that its import left. */
+async function importAndServe({ load, finish }) {
+  const handler = await load();
+  serveEvents(handler, (await finish?.(handler)) ?? "");
+}
+
+function failInit(error) {
+  die(IS_CLIENT_4 ? "Init Error" : "Uncaught Exception", error);
 }
 
 /** Lambda starts Node with `--expose-gc`. Here that flag would cost every start the compiled code of Node's own modules. */
@@ -227,45 +238,52 @@ async function prime(template, handler) {
   current = outsideInvokes;
 }
 
-/** Loads the handler. In a template, this resolves once in each clone. */
-async function initialize() {
+/**
+ * Does what must come before the import in this kind of start. Of the steps that it resolves to, `load` imports the handler.
+ * `finish` is given that, and resolves to any compile cache. In a template, it does so once in each clone.
+ */
+async function prepareImport() {
   const templateMode = SETTINGS.LANTERNFISH_TEMPLATE;
   delete process.env.LANTERNFISH_TEMPLATE;
-  const isBeforeImport = templateMode === "before-import";
+  const flags = [...process.execArgv];
+  // A template's first flag is one that a fresh process lacks.
+  if (templateMode) process.execArgv.shift();
   const template = templateMode && loadTemplateSupport();
+  const load = () => loadHandler(SETTINGS._HANDLER);
 
-  if (templateMode?.startsWith("exact")) return { handler: await importExactly(template, templateMode) };
-  if (template && !isBeforeImport) {
-    const snapshot = template.emulateStartupSnapshot();
-    template.recordInit();
-    const handler = await template.withEagerCompilation(() => loadHandler(SETTINGS._HANDLER));
-    if (templateMode === "after-priming") await prime(template, handler);
-    await runHooks(hooks.beforeSnapshot, "BeforeSnapshotError");
-    // Libraries reset their state after the function's hooks have used them, and restore it before those use them again.
-    await runHooks(snapshot.serialize, "BeforeSnapshotError");
-    hooks.afterRestore.unshift(...snapshot.finish());
-    await becomeClone(template, isBeforeImport);
-    await runHooks(hooks.afterRestore, "AfterRestoreError");
-    return { handler };
+  if (templateMode?.startsWith("exact")) {
+    await watchImport(templateMode, flags);
+    return { load, finish: exact.afterImport };
   }
+  if (templateMode?.startsWith("after-")) return prepareSnapshot(template, templateMode, load);
 
   const useCompileCache = addon && require("./node/compile-cache.cjs");
-  if (isBeforeImport) {
-    template.preloadCommonModules();
-    await becomeClone(template, isBeforeImport);
-  }
-  if (HAS_EXTENSIONS) return { handler: await loadHandler(SETTINGS._HANDLER) };
+  if (template) await becomeClone(template, true);
+  if (HAS_EXTENSIONS) return { load };
   const cache = readExactly(readExactly(4).readUInt32LE(0));
-  const finishCache = useCompileCache?.(cache);
-  return { handler: await (isBeforeImport ? loadInOwnTask() : loadHandler(SETTINGS._HANDLER)), compileCache: finishCache?.() };
+  return { load, finish: useCompileCache?.(cache) };
 }
 
-/** In a promise's callback, the import's own promises would run before its `process.nextTick`, unlike in a fresh process. */
-function loadInOwnTask() {
-  return new Promise((resolve) => setImmediate(() => resolve(loadHandler(SETTINGS._HANDLER))));
+function prepareSnapshot(template, mode, load) {
+  const snapshot = template.emulateStartupSnapshot();
+  return {
+    load() {
+      template.recordInit();
+      return template.withEagerCompilation(load);
+    },
+    async finish(handler) {
+      if (mode === "after-priming") await prime(template, handler);
+      await runHooks(hooks.beforeSnapshot, "BeforeSnapshotError");
+      // Libraries reset their state after the function's hooks have used them, and restore it before those use them again.
+      await runHooks(snapshot.serialize, "BeforeSnapshotError");
+      hooks.afterRestore.unshift(...snapshot.finish());
+      await becomeClone(template, false);
+      await runHooks(hooks.afterRestore, "AfterRestoreError");
+    },
+  };
 }
 
-function importExactly(template, mode) {
+function watchImport(mode, flags) {
   let file;
   try {
     file = findModule(SETTINGS._HANDLER);
@@ -273,11 +291,10 @@ function importExactly(template, mode) {
     refuseToCloneIf("its handler's module was not found");
   }
   const isEsModule = file.endsWith(".mjs") || (!file.endsWith(".cjs") && isInModulePackage(file));
-  template.preloadCommonModules();
   exact = require("./node/exact.cjs");
   const onClone = (logStream) => (SETTINGS.AWS_LAMBDA_LOG_STREAM_NAME = logStream);
   exact.prepare(mode, { refuse: refuseToCloneIf, onClone, write: writeAll });
-  return exact.runImport(file, isEsModule, loadInOwnTask);
+  return exact.beforeImport(file, isEsModule, flags);
 }
 
 function loadTemplateSupport() {
@@ -660,4 +677,4 @@ function writeAll(fd, bytes) {
   }
 }
 
-main().catch((error) => die(IS_CLIENT_4 ? "Init Error" : "Uncaught Exception", error));
+main().catch(failInit);

@@ -155,6 +155,9 @@ static __attribute__((noinline)) bool fork_orphan(int pid_namespace, pid_t (*for
     MUST(!setns(pid_namespace, CLONE_NEWPID));
     close(pid_namespace);
     if (vfork() != 0) _exit(0);
+    // A signal to a process group reaches all of its members, whatever their namespaces. The clone itself must not lead
+    // the session, or it could never start one, as a fresh process can.
+    MUST(setsid() > 0);
     int has_exited[2];
     MUST(!pipe(has_exited));
     is_forking = true;
@@ -214,8 +217,6 @@ static void include_all_memory_in_forks(void) {
 // Returns the name of the clone's log stream.
 static const char *enter_sandbox(int init) {
   static struct message message;
-  // A signal to a process group reaches all of its members, whatever their namespaces.
-  MUST(setsid() > 0);
   int template_tmp = tmp_is_empty ? -1 : open("/tmp", O_RDONLY | O_DIRECTORY | O_CLOEXEC);
 
   MUST(write(init, "?", 1) == 1);

@@ -10,7 +10,6 @@
 /** @type {any} Node's types leave out the loader's own functions. */
 const Module = require("node:module");
 const crypto = require("node:crypto");
-const builtIns = require("./built-ins.cjs");
 const callers = require("./callers.cjs");
 const heap = require("./heap.cjs");
 const mathRandom = require("./math-random.cjs");
@@ -70,23 +69,25 @@ exports.prepare = function (mode, callbacks) {
 };
 
 /**
- * Resolves in each clone to what `load` did.
- * @template Handler @param {string} file @param {boolean} isEsModule @param {() => Promise<Handler>} load
+ * Begins the watch, and compiles the handler's module. The import is to follow.
+ * @param {string} file @param {boolean} isEsModule @param {string[]} flags that Node was started with
  */
-exports.runImport = async function (file, isEsModule, load) {
+exports.beforeImport = async function (file, isEsModule, flags) {
   // Node notes the time at which its event loop starts.
   await new Promise(setImmediate);
   cpuAtFirst = cpuUsage();
   // The kernel's copy is gone if `--title` has been written over it.
-  const commandLine = Buffer.from([process.argv0, ...process.execArgv, ...process.argv.slice(1), ""].join("\0"));
+  const commandLine = Buffer.from([process.argv0, ...flags, ...process.argv.slice(1), ""].join("\0"));
   runtime.refuse(native.beginWatch(lastSafePoint, describePlace, commandLine));
   if (!(await precompile.compileFrom(file, isEsModule))) native.restart("a module that can't be linked");
   isWatching = true;
   passSafePoint();
-  const handler = await load();
+};
+
+/** Returns only in clones. */
+exports.afterImport = function () {
   fork("");
   precompile.release();
-  return handler;
 };
 
 function passSafePoint() {
@@ -167,7 +168,6 @@ function fork(reason) {
     removeSafePoints?.();
     const { user, system } = cpuUsage(cpuAtFirst);
     precompile.stopCompiling();
-    builtIns.setUp(!reason);
     // Clones then find these compiled.
     mathRandom.reseed({ keepsContexts: false });
     renewal.renew();

@@ -12,7 +12,6 @@ const { pathToFileURL } = require("node:url");
 const { compileFunction } = require("node:vm");
 /** @type {{ setV8Flags(flags: string): void }} */
 const { setV8Flags } = Module.createRequire(__filename)("./addon.node");
-const builtIns = require("./built-ins.cjs");
 const lookups = require("./lookups.cjs");
 const { importModuleDynamically, silenceImportWarning, supply } = require("./module-bodies.cjs");
 
@@ -118,19 +117,14 @@ function compileRequired(roots) {
     const names = Array.from(source.matchAll(REQUIRE_CALL), ([, name]) => name);
     for (const name of [...new Set(names)].reverse()) {
       try {
-        if (Module.isBuiltin(name)) builtIns.noteModule(name);
-        else known.found.set(name, resolve(name));
+        if (!Module.isBuiltin(name)) known.found.set(name, lookups.findUnseen(resolve, name));
       } catch {
         // It is optional, or only text.
       }
     }
-    pending.push(...known.found.values());
+    pending.push(...Array.from(known.found.values(), (found) => found.file));
   }
   process.emitWarning = emitWarning;
-  // Node has cached where each name led. An extension that the function registers would come before a folder's index.
-  for (const [key, file] of Object.entries(Module._pathCache)) {
-    if (key.startsWith(".") && file.endsWith("/index.js")) delete Module._pathCache[key];
-  }
 }
 
 /** Returns nothing for an ES module or a syntax error, which are left to Node. @param {string} source @param {string} filename */
@@ -149,7 +143,6 @@ function compile(source, filename) {
 
 /** Chooses how the next source is compiled. @param {string} source @param {string} file */
 function spend(source, file) {
-  builtIns.noteSource(source);
   sourceBytes += source.length;
   const isHandwritten = source.length <= MAX_HANDWRITTEN_BYTES && !file.includes("/node_modules/");
   setV8Flags(sourceBytes <= EAGER_SOURCE_BYTES && !isHandwritten ? "--no-lazy" : "--lazy");

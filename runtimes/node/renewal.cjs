@@ -2,12 +2,8 @@
 // Gives each clone that is to seem a fresh process its own start time, and its own IDs for DNS queries.
 "use strict";
 
-/** @type {{ prepareRenewal(makeResolver: () => unknown): unknown, renew(uptime: number): void }} */
+/** @type {{ prepareRenewal(makeResolver: () => unknown): unknown, renew(uptime: number): number }} */
 const native = require("node:module").createRequire(__filename)("./cloning.node");
-
-// These are taken before the function's code can replace them.
-const wallClock = Date.now;
-const performanceNow = performance.now.bind(performance);
 
 let uptime = 0;
 let timeOrigin = 0;
@@ -28,6 +24,5 @@ exports.prepare = function (beforeReading) {
 
 /** Called in each clone. */
 exports.renew = function () {
-  native.renew(uptime);
-  timeOrigin = wallClock() - performanceNow();
+  timeOrigin = native.renew(uptime);
 };

@@ -25,8 +25,6 @@ const OWN_THREADS = countThreads();
 const CLOSE_TIMEOUT_MS = 200;
 // How long background work, such as V8's compiler, a hash on libuv's pool or an HTTP request, is given to finish.
 const BUSY_TIMEOUT_S = 3;
-// What most functions' packages load. Loading these has no effect that a function could want to come after its own code.
-const COMMON_MODULES = "async_hooks child_process fs/promises http http2 https os stream tty url zlib".split(" ");
 const WORK_ON_A_THREAD = "it left work running on another thread";
 const HOOK_ADVICE =
   "Close it in a hook, as in `lanternfish.registerBeforeSnapshot(() => client.end())`," +
@@ -45,7 +43,7 @@ exports.checkPlatform = function () {
   if (!TESTED_NODE_VERSIONS.includes(parseInt(process.versions.node))) {
     return `cloning has not been tested with Node ${process.versions.node}`;
   }
-  return native.init();
+  return native.init() ?? (native.findOrigins() ? undefined : "this build of Node keeps its start time in an unknown place");
 };
 
 /** Starts to note what the function's code does that matters to clones. */
@@ -106,10 +104,6 @@ exports.emulateStartupSnapshot = function () {
     return [...deserialize, ...main];
   }
   return { serialize, finish };
-};
-
-exports.preloadCommonModules = function () {
-  for (const name of COMMON_MODULES) require(`node:${name}`);
 };
 
 /**
@@ -197,8 +191,6 @@ exports.serve = async function (isBeforeImport) {
 
 /** Does once what every clone of an imported handler would otherwise do for itself. */
 function prepareImportedHeap() {
-  // The first TLS context parses every certificate authority.
-  if (process.moduleLoadList.includes("NativeModule tls")) require("node:tls").createSecureContext();
   // This also ends any collection that is under way, and shrinks the young generation.
   native.collectGarbage();
   // These rounds make V8 optimize the function. A collection would discard that code, so they come last.

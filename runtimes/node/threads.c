@@ -154,9 +154,8 @@ void threads_restore(void) {
   sigset_t all_signals, mask;
   sigfillset(&all_signals);
   sigprocmask(SIG_SETMASK, &all_signals, &mask);
+  // None may be left out, because glibc still lists it, and calls such as `setgid` wait for every listed thread.
   for (struct thread *thread = threads; thread < threads + thread_count; thread++) {
-    // Only one of Node's threads blocks SIGTERM. It waits to start the debugger, which nobody can reach in a sandbox.
-    if (sigismember(&thread->registers->uc_sigmask, SIGTERM)) continue;
     pid_t *id = id_in(thread->storage);
     MUST(clone(resume, thread->free_stack, flags, thread, id, thread->storage, id) > 0);
   }

@@ -153,7 +153,8 @@ fn find_fault(clone: Pid, [mounts, network]: &[File; 2]) -> io::Result<Option<&'
     let checks = [
         (field("Threads:") == "1", "a native library started a thread in it"),
         (u64::from_str_radix(field("CapPrm:"), 16) == Ok(0), "it kept its capabilities"),
-        (field("NSsid:") == field("Pid:"), "it stayed in the template's session"),
+        // A session that was started outside this pid namespace has the number 0 here.
+        (field("NSsid:").parse().is_ok_and(|id: u32| id > 0), "it stayed in the template's session"),
         (is_in("mnt", mounts)? && is_in("net", network)?, "it did not enter its namespaces"),
     ];
     Ok(checks.into_iter().find_map(|(holds, fault)| (!holds).then_some(fault)))

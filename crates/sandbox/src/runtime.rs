@@ -39,7 +39,6 @@ const PYTHON_FILES: &[(&str, &[u8])] = &[
 ];
 const NODE_FILES: &[(&str, &[u8])] = &[
     source!("bootstrap.cjs"),
-    source!("node/built-ins.cjs"),
     source!("node/callers.cjs"),
     source!("node/clock.cjs"),
     source!("node/compile-cache.cjs"),

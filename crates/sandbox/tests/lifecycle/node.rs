@@ -20,7 +20,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         the_buffers_of_unknown_code_are_never_changed,
         startup_snapshot_callbacks_run_between_the_functions_own_hooks,
         hundreds_of_node_clones_in_a_row_all_work,
-        a_node_clone_has_three_threads_until_it_needs_the_pool,
+        a_node_clone_has_four_threads_until_it_needs_the_pool,
         a_node_template_that_cannot_be_cloned_says_why,
         a_node_template_waits_for_work_on_other_threads,
         a_node_hook_that_fails_is_an_init_error,
@@ -92,10 +92,10 @@ async fn hundreds_of_node_clones_in_a_row_all_work(bench: &Bench) {
     }
 }
 
-async fn a_node_clone_has_three_threads_until_it_needs_the_pool(bench: &Bench) {
+async fn a_node_clone_has_four_threads_until_it_needs_the_pool(bench: &Bench) {
     let source = "exports.handler = () => require('fs').readdirSync('/proc/self/task').length";
     let mut clone = bench.clone_of(&bench.snap_start("app.js", source).await.unwrap()).await;
-    assert_eq!(result(&invoke(&mut clone, json!({})).await), 3);
+    assert_eq!(result(&invoke(&mut clone, json!({})).await), 4);
 }
 
 async fn a_node_template_that_cannot_be_cloned_says_why(bench: &Bench) {

@@ -81,6 +81,7 @@ struct Case {
     name: &'static str,
     forks: Option<&'static str>,
     options: Option<&'static str>,
+    variable: Option<(&'static str, &'static str)>,
     /// Names and contents. The first is the handler's.
     files: Vec<(&'static str, &'static str)>,
 }
@@ -92,6 +93,7 @@ impl Case {
         Self {
             name: head.next().unwrap(),
             forks: head.clone().find_map(|line| line.strip_prefix("forks: ")),
+            variable: head.clone().find_map(|line| line.strip_prefix("variable: ")?.split_once('=')),
             options: head.find_map(|line| line.strip_prefix("options: ")),
             files: parts.map(|part| part.split_once('\n').unwrap_or((part, ""))).collect(),
         }
@@ -137,8 +139,9 @@ impl Case {
         let is_es_module = name.ends_with(".mjs") || source.starts_with("import ");
         let export = if is_es_module { "export const handler" } else { "exports.handler" };
         let (mut version, code) = bench.deploy(name, &format!("{PROLOGUE}{source}\n;{export} = {HANDLER}"));
-        let options = self.options.map(|flags| ("NODE_OPTIONS".into(), Secret(flags.into())));
-        std::sync::Arc::make_mut(&mut version.environment).extend(options);
+        let variables = self.options.map(|flags| ("NODE_OPTIONS", flags)).into_iter().chain(self.variable);
+        let variables = variables.map(|(name, value)| (name.into(), Secret(value.into())));
+        std::sync::Arc::make_mut(&mut version.environment).extend(variables);
         for (name, text) in &self.files[1..] {
             let path = code.join(name);
             fs::create_dir_all(path.parent().unwrap()).unwrap();
