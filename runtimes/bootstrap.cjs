@@ -671,8 +671,8 @@ function writeAll(fd, bytes) {
     try {
       written += fs.writeSync(fd, bytes, written);
     } catch (error) {
-      // A child process may have made the socket non-blocking.
-      if (error.code !== "EAGAIN") throw error;
+      // A child process may have made the socket non-blocking, or the worker may be short of memory for a moment.
+      if (!["EAGAIN", "ENOBUFS", "ENOMEM"].includes(error.code)) throw error;
     }
   }
 }

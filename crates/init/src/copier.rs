@@ -7,7 +7,9 @@ use linux::message;
 use rustix::buffer::spare_capacity;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
-use rustix::net::{self, RecvFlags, Shutdown};
+use rustix::net::{self, RecvFlags, SendFlags, Shutdown};
+
+use crate::tuning::MEMORY_RETRY_PAUSE;
 
 /// The state of one direction. When either socket closes or fails, the other is shut down in that direction.
 pub struct Copier {
@@ -77,7 +79,7 @@ impl Copier {
         self.buffer.clear();
         self.sent = 0;
         let received = net::recv(from, spare_capacity(&mut self.buffer), self.receive_flags);
-        self.is_done = !matches!(received, Ok((_, 1..)) | Err(Errno::AGAIN | Errno::INTR));
+        self.is_done = !received.map_or_else(may_retry, |(_, count)| count > 0);
     }
 
     /// The same, for a stream of which only so much more is to be copied.
@@ -89,7 +91,7 @@ impl Copier {
         self.sent = 0;
         let received = net::recv(from, &mut self.buffer[..], self.receive_flags);
         self.buffer.truncate(received.map_or(0, |(count, _)| count));
-        self.is_done = !matches!(received, Ok((_, 1..)) | Err(Errno::AGAIN | Errno::INTR));
+        self.is_done = !received.map_or_else(may_retry, |(_, count)| count > 0);
     }
 
     /// Counts the unsent bytes as sent.
@@ -118,7 +120,7 @@ impl Copier {
                     }
                     (self.sent, self.total_sent) = (self.sent + count, self.total_sent + count as u64)
                 }
-                Err(Errno::AGAIN | Errno::INTR) => {}
+                Err(error) if may_retry(error) => {}
                 Err(_) => {
                     (self.is_done, self.sent) = (true, self.buffer.len());
                     let _ = net::shutdown(from, Shutdown::Read);
@@ -128,6 +130,27 @@ impl Copier {
     }
 }
 
+/// Writes all of `bytes` to a blocking socket.
+pub fn send_all(socket: impl AsFd, mut bytes: &[u8]) -> rustix::io::Result<()> {
+    while !bytes.is_empty() {
+        match net::send(&socket, bytes, SendFlags::NOSIGNAL) {
+            Err(error) if may_retry(error) => {}
+            sent => bytes = &bytes[sent?..],
+        }
+    }
+    Ok(())
+}
+
+/// Whether the socket is still sound after this error. While a tenant is at its grant, cgroup v1 fails calls for want of
+/// memory, and this then pauses. A buffer's page that can't be had gives `EFAULT`.
+fn may_retry(error: Errno) -> bool {
+    let lacks_memory = matches!(error, Errno::NOMEM | Errno::NOBUFS | Errno::FAULT);
+    if lacks_memory {
+        std::thread::sleep(MEMORY_RETRY_PAUSE);
+    }
+    lacks_memory || matches!(error, Errno::AGAIN | Errno::INTR)
+}
+
 /// Waits for any of these, and says of each whether it is ready.
 pub fn wait_for_any(interests: &[Option<PollFd>]) -> Vec<bool> {
     let mut waited_for: Vec<_> = interests.iter().flatten().cloned().collect();
@@ -135,4 +158,25 @@ pub fn wait_for_any(interests: &[Option<PollFd>]) -> Vec<bool> {
     let _ = poll(&mut waited_for, None);
     let mut results = waited_for.iter().map(|source| !source.revents().is_empty());
     interests.iter().map(|interest| interest.is_some() && results.next() == Some(true)).collect()
+}
+
+#[cfg(test)]
+#[test]
+fn a_moment_without_memory_does_not_end_the_stream() {
+    use std::io::{Read, Write};
+
+    let [(mut writer, from), (to, mut reader)] =
+        [(); 2].map(|()| std::os::unix::net::UnixStream::pair().unwrap());
+    let mut copier = Copier::peeking(64);
+    writer.write_all(b"line").unwrap();
+    let copy_without_memory = || {
+        crate::seccomp::fail_in_this_thread(libc::SYS_sendmsg, libc::ENOBUFS);
+        copier.copy(from.as_fd(), to.as_fd());
+    };
+    std::thread::scope(|scope| scope.spawn(copy_without_memory).join().unwrap());
+    assert_eq!(copier.total_sent(), 0);
+
+    copier.copy(from.as_fd(), to.as_fd());
+
+    assert_eq!(reader.read(&mut [0; 64]).unwrap(), 4);
 }

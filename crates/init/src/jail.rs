@@ -83,6 +83,8 @@ pub(super) fn run(
         _ => "",
     };
     let message = format!("Couldn't run {}: {error}.{hint}", launch.program.display());
+    // No runtime is there to log it.
+    let _ = rustix::io::write(rustix::stdio::stderr(), format!("{message}\n").as_bytes());
     let error = Outcome::function_error("Runtime.InvalidEntrypoint", &message);
     let _ = channel::write_reply(channel, Kind::Fatal, &error.payload, Token::NONE);
 }

@@ -35,6 +35,7 @@ mod spawners;
 mod syscalls;
 mod telemetry;
 pub mod tmp;
+mod tuning;
 
 use std::fs::File;
 use std::io::{self, Write};

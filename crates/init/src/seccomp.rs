@@ -61,6 +61,12 @@ impl Filters {
     }
 }
 
+#[cfg(test)]
+pub fn fail_in_this_thread(call: c_long, error: i32) {
+    rustix::thread::set_no_new_privs(true).unwrap();
+    sys::install_filter(&program(&[(call, fail(error))], &[]), 0).unwrap();
+}
+
 /// These let [`locks`](linux::locks) find all of a sandbox's, and keep its timers from running while it is frozen.
 fn limited_calls() -> Vec<(c_long, Code)> {
     let [shares_table, has_own_table] = [(plain_clone(), fail(EPERM)), (fail(EPERM), plain_clone())]

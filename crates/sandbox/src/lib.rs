@@ -19,6 +19,7 @@ mod class_archive;
 mod compile_cache;
 mod freezer;
 mod kernel_memory;
+mod late_output;
 mod launch;
 mod log_writer;
 mod machine;
@@ -36,6 +37,7 @@ mod sandbox;
 mod socket;
 mod template;
 mod tmp_space;
+mod tuning;
 mod worker_thread;
 
 pub use account::{Account, Accounts};

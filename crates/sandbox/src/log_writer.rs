@@ -38,9 +38,7 @@ impl LogWriter {
     }
 
     pub fn write(&mut self, content: LogContent) {
-        if let Some(began_ms) = self.unannounced_start_ms.take() {
-            self.write_at(began_ms, LogContent::Start);
-        }
+        self.announce_start();
         self.write_at(unix_ms(), content);
     }
 
@@ -53,6 +51,18 @@ impl LogWriter {
             }
         };
         Self { store: Rc::new(store), ..self.clone() }
+    }
+
+    /// A writer that files under the current request even when later ones have begun, and adds to no tail.
+    pub(crate) fn for_late_lines(&mut self) -> Self {
+        self.announce_start();
+        Self { tail: None, ..self.clone() }
+    }
+
+    fn announce_start(&mut self) {
+        if let Some(began_ms) = self.unannounced_start_ms.take() {
+            self.write_at(began_ms, LogContent::Start);
+        }
     }
 
     pub(crate) fn stream(&self) -> LogStream {

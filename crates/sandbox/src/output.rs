@@ -14,9 +14,11 @@ use model::{LogContent, TenantId};
 use tokio::io::unix::AsyncFd;
 use tokio::sync::SetOnce;
 use tokio::task::spawn_local;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::late_output::LateOutput;
+use crate::tuning::{LAST_OUTPUT_PAUSE, LAST_OUTPUT_ROUNDS};
 use crate::{LogWriter, thread_share};
 
 /// The most that is cut into lines in one turn. Every byte may be a line.
@@ -36,6 +38,9 @@ pub(crate) struct Log {
 struct Reader {
     socket: AsyncFd<OwnedFd>,
     lines: RefCell<Lines>,
+    /// While it is set, what is read goes here in place of `lines`.
+    late: RefCell<Option<(LateOutput, Lines)>>,
+    tenant: TenantId,
     share: Rc<ThreadShare>,
     total_bytes: Cell<u64>,
     /// It is set at the end.
@@ -48,6 +53,8 @@ impl Log {
         let reader = Rc::new(Reader {
             socket: sys::watch(socket.into())?,
             lines: RefCell::new(Lines::new(writer)),
+            late: RefCell::default(),
+            tenant,
             share: thread_share(tenant),
             total_bytes: Cell::new(0),
             was_reset: SetOnce::new(),
@@ -68,30 +75,66 @@ impl Log {
         *self.reader.was_reset.wait().await
     }
 
-    /// Takes in all that was printed before now, or as much as the tenant's share allows by `end`.
+    /// Takes in all that was printed before now, for the current request. What the tenant's share does not allow by `end`
+    /// is cut into lines in the background.
     pub async fn catch_up(&self, end: Duration) {
         let reader = &self.reader;
-        // Most often there is nothing. Any error will reach the background reader.
-        if let Ok(unread @ 1..) = rustix::io::ioctl_fionread(&reader.socket) {
+        // Most often there is nothing.
+        if let unread @ 1.. = reader.unread_bytes() {
             let goal = reader.total_bytes.get() + unread;
             let read = async {
                 while reader.total_bytes.get() < goal
                     && let Ok(1..) = reader.share.in_turn(|| reader.read()).await
                 {}
             };
-            let _ = Box::pin(timeout(end.saturating_sub(linux::now()), read)).await;
+            if Box::pin(timeout(end.saturating_sub(linux::now()), read)).await.is_err() {
+                reader.set_unread_aside();
+            }
+        }
+        if let Some((late, lines)) = reader.late.take() {
+            spawn_local(lines.take_late(late, reader.share.clone()));
         }
         reader.lines.borrow_mut().flush();
+    }
+
+    /// For a sandbox that is about to be killed, and then caught up with. If the socket is full, init holds more output, which would die with it.
+    pub async fn drain_init(&self) {
+        for _ in 0..LAST_OUTPUT_ROUNDS {
+            if self.reader.unread_bytes() == 0 {
+                return;
+            }
+            self.reader.set_unread_aside();
+            sleep(LAST_OUTPUT_PAUSE).await;
+        }
     }
 }
 
 impl Drop for Log {
     fn drop(&mut self) {
-        self.reader.lines.borrow_mut().flush();
+        let reader = &self.reader;
+        let set_aside =
+            reader.late.take().map_or(0, |(late, _)| late.bytes().len() as u64 + late.dropped_bytes);
+        let _ = reader.read();
+        let mut lines = reader.lines.borrow_mut();
+        lines.limiter.dropped_bytes += set_aside + reader.unread_bytes();
+        lines.flush();
     }
 }
 
 impl Reader {
+    /// Any error will reach the background reader.
+    fn unread_bytes(&self) -> u64 {
+        rustix::io::ioctl_fionread(&self.socket).unwrap_or(0)
+    }
+
+    /// It only copies what the socket holds, so it needs no turn.
+    fn set_unread_aside(&self) {
+        let begin = || (LateOutput::new(self.tenant), self.lines.borrow_mut().split_off());
+        self.late.borrow_mut().get_or_insert_with(begin);
+        let goal = self.total_bytes.get() + self.unread_bytes();
+        while self.total_bytes.get() < goal && matches!(self.read(), Ok(1..)) {}
+    }
+
     async fn read_to_end(self: Rc<Self>) {
         while let Ok(mut ready) = self.socket.readable().await {
             match self.share.in_turn(|| ready.try_io(|_| self.read())).await {
@@ -114,7 +157,13 @@ impl Reader {
             }
             let length = read?;
             self.total_bytes.update(|total| total + length as u64);
-            lines.take(&chunk[..length]);
+            if let Some((late, _)) = &mut *self.late.borrow_mut() {
+                late.add(&chunk[..length]);
+                lines.joiner.discard(&chunk[..length]);
+                lines.limiter.charge(length);
+            } else {
+                lines.take(&chunk[..length]);
+            }
             Ok(length)
         })
     }
@@ -139,6 +188,18 @@ impl Lines {
         let bytes = TokenBucket::new(BYTES_PER_SECOND, BURST, refilled);
         let limiter = RateLimiter { writer, bytes, refilled, dropped_bytes: 0 };
         Self { joiner: LineJoiner::default(), limiter }
+    }
+
+    fn split_off(&mut self) -> Self {
+        Self { joiner: self.joiner.split_off(), ..Self::new(self.limiter.writer.for_late_lines()) }
+    }
+
+    async fn take_late(mut self, late: LateOutput, share: Rc<ThreadShare>) {
+        for bytes in late.bytes().chunks(TURN_BYTES) {
+            share.in_turn(|| self.take(bytes)).await;
+        }
+        self.limiter.dropped_bytes += late.dropped_bytes;
+        self.flush();
     }
 
     fn take(&mut self, bytes: &[u8]) {
@@ -174,8 +235,12 @@ impl RateLimiter {
             return;
         }
         let text = line.text();
-        self.bytes.take((text.len() + LINE_COST_BYTES) as u64, self.refilled);
+        self.charge(text.len() + LINE_COST_BYTES);
         self.writer.write(LogContent::Text { level: line.level, text });
+    }
+
+    fn charge(&mut self, bytes: usize) {
+        self.bytes.take(bytes as u64, self.refilled);
     }
 
     fn report_dropped(&mut self) {

@@ -35,6 +35,7 @@ use crate::template::{Membership, Mode, Recorder, TemplateError};
 use crate::worker_thread::thread_stalls;
 use crate::{LogWriter, Monitor, OutputWaits, ResponseSink};
 
+const NO_MORE_MEMORY: &str = "It failed while its worker had no more memory for this account";
 const LARGE_REPLY_BYTES: usize = 512 << 10;
 /// A result waits for its runtime to ask for another event only until this long before the deadline.
 const ANSWER_MARGIN: Duration = Duration::from_millis(100);
@@ -208,13 +209,9 @@ impl Sandbox {
                 self.in_step = false;
                 Outcome::unknown("One of its processes was killed, because its machine ran out of memory")
             }
-            reply @ (Ok((Kind::Error | Kind::Fatal, _)) | Err(Failure::TimedOut | Failure::Exited(_)))
-                if (matches!(reply, Err(Failure::TimedOut))
-                    || self.freezer_handle.cgroup().grant_can_refuse())
-                    && self.was_refused_memory(began) =>
-            {
+            reply if self.failed_for_want_of_memory(&reply, began) => {
                 self.in_step = false;
-                Outcome::unknown("It failed while its worker had no more memory for this account")
+                Outcome::unknown(NO_MORE_MEMORY)
             }
             Ok((Kind::Error | Kind::Fatal, body)) => reported_error(body),
             Ok(_) => self.explain(Failure::Garbled(Garbled::OutOfTurn), Some(id)).await,
@@ -290,6 +287,7 @@ impl Sandbox {
             }
         }
         let waits = output_waits();
+        Box::pin(self.log.drain_init()).await;
         if let Some(notice) = waits.notice() {
             self.log.writer().write(LogContent::notice(&notice));
         }
@@ -497,6 +495,10 @@ impl Sandbox {
                 self.startup = Some(Startup::Init { duration_us });
                 return Ok(());
             }
+            reply if self.failed_for_want_of_memory(&reply, began) => match self.has_outgrown_worker(began) {
+                true => Outcome::outgrew_worker(),
+                false => Outcome::unknown(NO_MORE_MEMORY),
+            },
             Ok((Kind::Fatal, body)) => reported_error(body),
             Ok(_) => self.explain(Failure::Garbled(Garbled::OutOfTurn), None).await,
             Err(failure) => self.explain(failure, None).await,
@@ -623,6 +625,17 @@ impl Sandbox {
         };
         let prefix = request.map(|id| format!("RequestId: {id} Error: ")).unwrap_or_default();
         Outcome::function_error(error_type, &(prefix + &message))
+    }
+
+    fn failed_for_want_of_memory(&self, reply: &Result<(Kind, Bytes), Failure>, since: Duration) -> bool {
+        let may_have = match reply {
+            Err(Failure::TimedOut) => true,
+            Ok((Kind::Error | Kind::Fatal, _)) | Err(Failure::Exited(_)) => {
+                self.freezer_handle.cgroup().grant_can_refuse()
+            }
+            _ => false,
+        };
+        may_have && self.was_refused_memory(since)
     }
 
     /// Whether its tenant has been at its grant, and the sandbox has not been killed.

@@ -1,6 +1,6 @@
 //! Passes on what the function and its extensions print, and gives telemetry a copy of each line.
 
-use std::io::{self, Read, Write};
+use std::io::{self, Read};
 use std::os::unix::net::UnixStream;
 use std::sync::{Arc, Mutex};
 
@@ -53,7 +53,7 @@ impl OutputTap {
             socket.as_ref().read_exact(&mut bytes)?;
             let base = if *stream == Stream::Extension { EXTENSION_WRITERS } else { 0 };
             frames.split(&bytes, |writer, bytes| frame(&mut framed, base | writer, bytes));
-            (&self.worker).write_all(&framed)?;
+            crate::copier::send_all(&self.worker, &framed)?;
             lines.take(&bytes, |line| self.telemetry.note_line(*stream, line));
         }
         Ok(())

@@ -26,7 +26,7 @@ pub fn frame(output: &mut Vec<u8>, writer: Writer, bytes: &[u8]) {
 /// Adds nothing to the log.
 pub const EMPTY_FRAME: &[u8; HEADER_BYTES] = b"\xfd000000000000";
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Frames {
     /// What may be the start of a header.
     header: Vec<u8>,

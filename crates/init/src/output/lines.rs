@@ -57,6 +57,11 @@ impl LineJoiner {
         });
     }
 
+    /// Returns one that goes on from here with the unfinished lines. This one keeps only its place among the frames.
+    pub fn split_off(&mut self) -> Self {
+        Self { frames: self.frames.clone(), unfinished: std::mem::take(&mut self.unfinished) }
+    }
+
     /// Drops these bytes and every unfinished line. Returns how much of that had been printed.
     pub fn discard(&mut self, bytes: &[u8]) -> usize {
         let mut count = self.unfinished.drain(..).map(|line| line.bytes.len()).sum();

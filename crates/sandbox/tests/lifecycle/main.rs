@@ -6,6 +6,7 @@ mod cpu_shares;
 mod exact_copies;
 mod exact_starts;
 mod hostile_templates;
+mod late_output;
 mod machine;
 mod mailbox;
 mod node;
@@ -56,6 +57,7 @@ fn main() {
     machine::enter_if_worker();
     let trials = [
         runtimes::trials(),
+        late_output::trials(),
         machine::trials(),
         mailbox::trials(),
         cpu_shares::trials(),
