@@ -25,7 +25,7 @@ or looked up a name.
 | **Park and restore the threads** | Chosen. All of our health checks pass, on Node 20, 22 and 24 |
 
 A thread is parked only while it waits in a system call, because a working thread may hold a lock that records its ID. The
-thread that waits to start the debugger is not restored, so a clone has three threads, or seven with libuv's pool. We kept the
+thread that waits to start the debugger was at first not restored, [which hung `setgid`](bugs/node_clone_hangs_in_setgid.md). A clone has four threads, or eight with libuv's pool. We kept the
 pool at four, because with two libuv looks up only one name at a time.
 
 ## What the template does for its clones

@@ -364,6 +364,32 @@ def test_a_system_call_that_is_refused_before_the_worker_looks_is_not_the_handle
     assert run.result().error["errorType"] == "Lanternfish.OutcomeUnknown"
 
 
+def test_an_init_that_is_refused_memory_is_not_the_functions_failure(small_machine):
+    if os.path.exists("/sys/fs/cgroup/cgroup.controllers"):
+        pytest.skip("cgroup v2 refuses nothing at a grant")
+    cluster = small_machine(800)
+    shop, worker = cluster.new_tenant(), cluster.node("worker-0")
+
+    def was_refused():
+        tenants = cluster.cgroup.glob("lanternfish-*/*/memory.failcnt")
+        return any(int(count.read_text()) for count in tenants) and held_mb(cluster) < 200
+
+    with ThreadPoolExecutor() as pool, Hold() as hold:
+        code = zip_of({"index.py": f"{SAVES}\nhandler({hold.event | {'mb': 700}}, None)"})
+        no_template = {"Variables": {"LD_PRELOAD": "libm.so.6"}}
+        shop.deploy(code=code, Timeout=100, EphemeralStorage={"Size": 1024}, Environment=no_template)
+        run = pool.submit(shop.invoke)
+        eventually(lambda: hold.runs)
+        cluster.signal(worker, SIGSTOP)
+        try:
+            hold.release()
+            eventually(was_refused)
+        finally:
+            cluster.signal(worker, SIGCONT)
+
+    assert run.result().error["errorType"] == "Lanternfish.OutcomeUnknown"
+
+
 def test_a_large_run_outlives_a_larger_tenants_many_small_ones(small_machine):
     cluster = small_machine(800)
     hog, shop = tenant_in(cluster), tenant_in(cluster)
