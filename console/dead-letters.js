@@ -75,7 +75,7 @@ export function deadLetters(name, signal) {
   };
   const columns = {
     Event: (row) => [h("code", { title: row.id }, row.id.slice(0, 8)), " ", dateAndTime(row.accepted_unix_ms)],
-    Function: (row) => [row.function, row.qualifier && `:${row.qualifier}`],
+    Function: (row) => h("span.wraps", row.function, row.qualifier && `:${row.qualifier}`),
     Cause: (row) => h("span.wraps", CAUSES[row.cause]),
     "#Attempts": (row) => row.attempts,
     "Last error": (row) => [

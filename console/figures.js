@@ -55,6 +55,12 @@ export class Figures {
     return new Map([...this.#seconds].map(([second, known]) => [second, point(known)]));
   }
 
+  /** The time that `lastMinute` covers, which is shorter if counting has only just begun. */
+  lastMinuteInWords() {
+    const first = Math.min(...[...this.#seconds.keys()].filter((second) => second >= this.#until - 60));
+    return first > this.#until - 60 && first < Infinity ? `since ${clock(first * 1000)}` : "in the last minute";
+  }
+
   /** By function: what it did in the last minute, and what it is running now. */
   lastMinute() {
     const recent = [...this.#seconds].filter(([second]) => second >= this.#until - 60);

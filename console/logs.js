@@ -5,6 +5,7 @@ import { clock, dateAndTime, every, h } from "./dom.js";
 
 const PAGE = 300;
 const MOST_LINES = 2000;
+const NO_LINES = "No lines were found.";
 const RANGES = { Live: 0, "From an hour ago": 3_600_000, "From a day ago": 86_400_000, "From a week ago": 604_800_000 };
 
 export function logs(name, signal) {
@@ -60,7 +61,8 @@ function follow(list, read, line, signal) {
       throw error;
     });
     const wasAtEnd = isAtEnd();
-    placeholder.remove();
+    if (page.lines.length || page.next) placeholder.remove();
+    else placeholder.textContent = NO_LINES;
     if (isFull) list.replaceChildren();
     list.append(...rows(page, read, line, query));
     query = { newest: true, arrived_since: page.arrived };
@@ -80,7 +82,9 @@ function rows({ lines, next }, read, line, query) {
 async function showPage(place, read, line, query) {
   place.disabled = true;
   try {
-    place.replaceWith(...rows(await read(query), read, line, query));
+    const found = rows(await read(query), read, line, query);
+    const isAlone = !place.previousSibling && !place.nextSibling;
+    place.replaceWith(...(found.length || !isAlone ? found : [h("p.empty", NO_LINES)]));
   } catch (error) {
     const onclick = () => showPage(failure, read, line, query);
     const failure = h("p.red", error.message, h("button", { onclick }, "Try again"));

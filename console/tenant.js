@@ -37,7 +37,8 @@ export function tenantView(signedIn, signal) {
       : accountPage(view, until, past);
     draw(account, figures);
   };
-  addEventListener("hashchange", route, { signal });
+  // Going back may change the range too, and there is then no `hashchange`.
+  addEventListener("popstate", route, { signal });
   route();
   every(3000, signal, async () => (account = await get("account")));
   every(1000, signal, async () => {
@@ -66,14 +67,16 @@ function accountPage(view, signal, past) {
     plots.forEach((plot) => plot.draw(points));
 
     const totals = past.isLive() ? figures.lastMinute() : past.functions();
-    show(heading, past.isLive() ? "Functions, in the last minute" : "Functions, in this range");
+    show(heading, past.isLive() ? `Functions, ${figures.lastMinuteInWords()}` : "Functions, in this range");
     const names = new Set(account.functions.map((it) => it.name));
     const deleted = past.isLive() ? [] : [...totals.keys()].filter((name) => !names.has(name));
     const rows = [...account.functions, ...deleted.map((name) => ({ name, runtime: "deleted" }))]
       .filter((it) => it.name.toLowerCase().includes(filter.value.trim().toLowerCase()))
       .map((it) => ({ ...it, ...totals.get(it.name) }));
     rows.sort((a, b) => totals.has(b.name) - totals.has(a.name));
-    const tally = (field, colour) => (row) => h(row[field] ? `span.${colour}` : "span.grey", count(row[field] ?? 0));
+    const ifNone = past.isLive() && !points.size ? null : 0;
+    const tally = (field, colour) => (row) =>
+      h(row[field] ? `span.${colour}` : "span.grey", count(row[field] ?? ifNone));
     const columns = {
       Name: ({ name }) => h("a", { href: `#${name}` }, name),
       Runtime: (row) => row.runtime,

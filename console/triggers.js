@@ -2,7 +2,7 @@
 // The schedules, queues and bookings of one function, or of all.
 
 import { get } from "./api.js";
-import { count, dateAndTime, every, h, show, table } from "./dom.js";
+import { count, every, h, show, table } from "./dom.js";
 
 /**
  * @typedef {object} Trigger
@@ -36,6 +36,8 @@ export function triggers(name, signal) {
     show(
       view,
       table(page.triggers, columns, "No schedules, queues or bookings."),
+      page.triggers.length > 0 &&
+        h("small.grey", "If a schedule's function fails, that shows under Errors and Dead letters."),
       page.is_partial && h("p.amber", "No dispatcher answered, so last runs, lags and errors are missing."),
       (next || page.next) && h("div.bar.grey", next && link("First page"), page.next && link("Next page", page.next)),
     );
@@ -50,17 +52,18 @@ export function triggers(name, signal) {
   return view;
 }
 
-/** @param {number | null} ms */
-const time = (ms) => (ms == null ? "–" : dateAndTime(ms));
+/** It names the browser's zone, since a schedule may have another. @param {number | null} ms */
+const time = (ms) => (ms == null ? "–" : new Date(ms).toLocaleString("sv", { timeZoneName: "shortOffset" }));
 
 /** @type {Record<string, (row: Trigger) => unknown>} */
 const columns = {
   Trigger: (row) => [h("span.grey", row.kind), " ", h("span.wraps", row.name)],
-  Function: (row) => row.functions.join(", "),
+  Function: (row) => h("span.wraps", row.functions.join(", ")),
   Source: (row) => h("code.wraps", row.source),
   State: (row) => row.state,
   "Last run": (row) => time(row.last_run_unix_ms),
   "Next run": (row) => time(row.next_run_unix_ms),
   "#Lag": (row) => count(row.lag),
-  "Last error": (row) => row.last_error && h("span.red.wraps", `${time(row.last_error_unix_ms)}: ${row.last_error}`),
+  "Trigger's last error": (row) =>
+    row.last_error && h("span.red.wraps", `${time(row.last_error_unix_ms)}: ${row.last_error}`),
 };

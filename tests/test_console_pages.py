@@ -1,0 +1,90 @@
+"""The console's pages say only what is true, and stay usable. In headless Chromium."""
+
+import pytest
+from harness import ROLE, events, eventually
+from playwright.sync_api import expect
+from test_console import deploy, sign_in, until_counting
+from test_console_logs import search
+
+
+def schedule(tenant, name):
+    arn = tenant.client.get_function_configuration(FunctionName=name)["FunctionArn"]
+    body = {"ScheduleExpression": "cron(0 9 * * ? *)", "ScheduleExpressionTimezone": "Asia/Tokyo"}
+    body |= {"FlexibleTimeWindow": {"Mode": "OFF"}, "Target": {"Arn": arn, "RoleArn": ROLE}}
+    tenant.connect("scheduler").create_schedule(Name="nightly", **body)
+
+
+def test_counts_that_began_just_now_are_not_called_the_last_minutes(page, tenant):
+    deploy(tenant)
+    tenant.invoke("checkout", {"fail": "before anybody watched"})
+
+    sign_in(page, tenant)
+
+    until_counting(page)
+    expect(page.get_by_role("heading", name="Functions, since")).to_be_visible()
+
+
+def test_going_back_from_a_past_range_shows_the_earlier_page(page, tenant):
+    deploy(tenant)
+    sign_in(page, tenant)
+    page.get_by_role("link", name="checkout").click()
+    expect(page.get_by_role("heading", name="Functions / checkout")).to_be_visible()
+    page.get_by_label("Time range").select_option(label="Last hour")
+
+    page.go_back()
+
+    expect(page.get_by_role("heading", name="All functions")).to_be_visible()
+    expect(page.get_by_label("Time range")).to_have_value("")
+
+
+def test_triggers_name_their_zone_and_say_which_errors_they_show(page, tenant):
+    deploy(tenant)
+    schedule(tenant, "checkout")
+
+    sign_in(page, tenant, "#checkout/triggers")
+
+    expect(page.get_by_role("row", name="nightly")).to_contain_text(":00 GMT")
+    expect(page.get_by_text("Trigger's last error")).to_be_visible()
+
+
+def test_the_longest_name_wraps(page, tenant):
+    name = "w" * 64
+    deploy(tenant, name)
+    schedule(tenant, name)
+    tenant.client.put_function_event_invoke_config(FunctionName=name, MaximumRetryAttempts=0)
+    events.send(tenant, {"fail": "no"}, name=name)
+
+    sign_in(page, tenant)
+
+    for table in page.locator(".letters"), page.locator(".triggers"):
+        expect(table).to_contain_text(name)
+        assert table.evaluate("it => it.scrollWidth <= it.clientWidth")
+
+
+@pytest.mark.parametrize("span", ["Live", "From an hour ago"])
+def test_a_filter_that_matches_nothing_says_so(span, page, tenant):
+    deploy(tenant)
+    tenant.invoke("checkout", {"say": "hello"})
+    sign_in(page, tenant, "#checkout/logs")
+    expect(page.get_by_role("log")).to_contain_text("hello")
+    page.get_by_label("Range", exact=True).select_option(span)
+
+    search(page, "goodbye")
+
+    expect(page.get_by_role("log")).to_have_text("No lines were found.")
+
+
+@pytest.mark.xfail(reason="journal/bugs/console_faults.md", strict=False)
+def test_a_deleted_functions_log_is_shown_with_no_error(page, tenant):
+    deploy(tenant)
+    tenant.invoke("checkout", {"say": "hello"})
+    eventually(lambda: "hello" in tenant.cli("logs", "checkout").stdout)
+    tenant.client.delete_function(FunctionName="checkout")
+    statuses = []
+    page.on("response", lambda response: "/logs?" in response.url and statuses.append(response.status))
+
+    sign_in(page, tenant, "#checkout/logs")
+
+    expect(page.get_by_role("log")).to_contain_text("hello")
+    eventually(lambda: page.title() and len(statuses) > 2)
+    assert 404 not in statuses and "not found" not in page.content()
