@@ -5,6 +5,7 @@ mod config;
 mod cpu_shares;
 mod exact_copies;
 mod exact_starts;
+mod generated;
 mod hostile_templates;
 mod late_output;
 mod machine;
@@ -68,6 +69,7 @@ fn main() {
         template_sockets::trials(),
         exact_copies::trials(),
         exact_starts::trials(),
+        generated::trials(),
         hostile_templates::trials(),
     ];
     let mut arguments = Arguments::from_args();

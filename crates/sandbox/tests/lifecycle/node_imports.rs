@@ -77,6 +77,11 @@ async fn a_clone_has_the_young_generation_that_its_import_grew(bench: &Bench) {
     }
 }
 
+pub async fn compare_source(bench: &Bench, source: &str) -> Result<(), String> {
+    let (files, variable) = (vec![("app.js", &*source.to_owned().leak())], Some(("NODE_USE_ENV_PROXY", "1")));
+    Case { name: "generated", forks: Some(""), options: None, variable, files }.compare(bench).await
+}
+
 struct Case {
     name: &'static str,
     forks: Option<&'static str>,

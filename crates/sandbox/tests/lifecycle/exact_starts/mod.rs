@@ -93,6 +93,10 @@ async fn compare_all(bench: &Bench, cases: &Cases) {
     assert!(faults.is_empty(), "\n{}", faults.join("\n"));
 }
 
+pub async fn compare_source(bench: &Bench, source: &str) -> Result<(), String> {
+    compare(bench, PYTHON.file, &format!("{source}\n{}", PYTHON.handler), "any").await
+}
+
 async fn compare(bench: &Bench, file: &str, source: &str, expected: &str) -> Result<(), String> {
     let (version, code) = bench.deploy(file, source);
     let folders = Folders { code: &code, layers: None };
