@@ -508,9 +508,25 @@ def prepare_interpreter():
     # The function may have set a PYTHONPATH of its own, which does not hide its layers on Lambda.
     sys.path[1:1] = [folder for folder in LAYER_FOLDERS if folder not in sys.path and os.path.isdir(folder)]
     sys.meta_path.insert(0, ImportHook)
+    hide_bytecode_from_other_compilers()
     prepare_output()
     # These come from the `site` module, which is skipped to save time.
     builtins.exit = builtins.quit = sys.exit
+
+
+def hide_bytecode_from_other_compilers():
+    """The bytecode that is added at upload is Python's own, so a loader that compiles in another way must not find it."""
+    from _frozen_importlib_external import SourceFileLoader
+
+    usual_stats, usual_compiler = SourceFileLoader.path_stats, SourceFileLoader.source_to_code
+
+    def path_stats(self, path):
+        is_usual = getattr(self.source_to_code, "__func__", None) is usual_compiler
+        if not is_usual and str(path).startswith(("/var/task/", "/opt/")):
+            raise OSError("bytecode is not cached for this loader")
+        return usual_stats(self, path)
+
+    SourceFileLoader.path_stats = path_stats
 
 
 def prepare_output():
@@ -527,3 +543,6 @@ def prepare_output():
 
 if __name__ == "__main__":
     main()
+elif __name__ == "__mp_main__":
+    # This is a new interpreter of `multiprocessing`'s. It may be killed with its sandbox, and so never flush a buffer.
+    sys.stdout.reconfigure(line_buffering=True)

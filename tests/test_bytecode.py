@@ -128,3 +128,15 @@ def test_a_backup_leaves_bytecode_out_and_the_new_cluster_compiles_it_again(own_
     tenant.client.put_function_concurrency(**SAMPLE, ReservedConcurrentExecutions=5)
     assert imported(tenant, "own", name="sample:1")["compiled"] == []
     assert tenant.client.list_versions_by_function(**SAMPLE)["Versions"] == before
+
+
+def test_a_loader_that_rewrites_source_is_not_given_the_bytecode(tenant):
+    source = """from importlib.machinery import SourceFileLoader
+class Loader(SourceFileLoader):
+    def source_to_code(self, source, *rest, **options):
+        return super().source_to_code(source.replace(b"raw", b"rewritten"), *rest, **options)
+exec(Loader("rules", "/var/task/rules.py").get_code("rules"))
+handler = lambda *_: says()"""
+    tenant.deploy(code=zip_of({"index.py": source, "rules.py": module("raw")}))
+
+    assert tenant.invoke().result == "rewritten"

@@ -1,6 +1,6 @@
 """What the sandbox refuses or lacks, it refuses in a way that ordinary programs carry on from."""
 
-from harness import require, run, zip_of
+from harness import eventually, require, run, zip_of
 
 HANDLER = """
 import ctypes.util, errno, fcntl, os, pwd, select, signal, socket, subprocess, termios, uuid
@@ -95,3 +95,28 @@ def test_java_finds_its_interface_and_watches_its_files(tenant, tmp_path):
     code = zip_of({"Framework.class": (tmp_path / "Framework.class").read_bytes()})
     tenant.deploy(runtime="java21", code=code, Handler="Framework::start", MemorySize=512, Timeout=60)
     assert tenant.invoke().result == "lo true null"
+
+
+def test_java_can_ask_for_free_space(tenant, tmp_path):
+    require("javac")
+    ask = 'return java.nio.file.Files.getFileStore(java.nio.file.Path.of("/tmp")).getTotalSpace();'
+    (tmp_path / "Space.java").write_text(
+        f"public class Space {{ public long ask() throws Exception {{ {ask} }} }}"
+    )
+    run("javac", tmp_path / "Space.java")
+    code = zip_of({"Space.class": (tmp_path / "Space.class").read_bytes()})
+    tenant.deploy(runtime="java21", code=code, Handler="Space::ask", MemorySize=512, Timeout=60)
+    assert tenant.invoke().result == 512 << 20
+
+
+def test_what_a_pools_new_interpreters_print_is_logged(tenant):
+    source = """import multiprocessing
+pools = []
+def handler(event, context):
+    pools.append(multiprocessing.Pool(1))
+    pools[-1].map(print, ["shipped"])"""
+    tenant.deploy(runtime="python3.14", code=zip_of({"index.py": source}), Timeout=60)
+
+    tenant.invoke()
+
+    eventually(lambda: "shipped" in tenant.cli("logs", "sample").stdout)

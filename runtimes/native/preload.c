@@ -206,6 +206,13 @@ EXPORT FILE *fopen(const char *path, const char *mode) {
   return fd < 0 ? file : fdopen(fd, mode);
 }
 
+// The C library's own would not call the `fopen` above, and so would not find /proc/mounts.
+EXPORT FILE *setmntent(const char *path, const char *mode) {
+  char closed_on_exec[16];
+  snprintf(closed_on_exec, sizeof closed_on_exec, "%se", mode);
+  return fopen(path, closed_on_exec);
+}
+
 ALIAS("open") int open64(const char *, int, ...);
 ALIAS("openat") int openat64(int, const char *, int, ...);
 ALIAS("__open_2") int __open64_2(const char *, int);

@@ -16,6 +16,8 @@
 #include "python.h"
 #include "trace.h"
 
+#define MEMORY_RETRY_MS 2
+
 PyObject *PyBytes_FromStringAndSize(const char *, ssize_t), *PyUnicode_FromStringAndSize(const char *, ssize_t);
 char *PyBytes_AsString(PyObject *);
 ssize_t PyBytes_Size(PyObject *);
@@ -54,8 +56,11 @@ static bool send_now(int fd, const char *bytes, size_t length) {
     int error = count < 0 ? errno : 0;
     // A child process may have made the socket non-blocking.
     if (error == EAGAIN) poll(&(struct pollfd){.fd = fd, .events = POLLOUT}, 1, -1);
+    // The worker may be short of memory for a moment.
+    bool lacks_memory = parts[0].iov_len && (error == ENOBUFS || error == ENOMEM);
+    if (lacks_memory) poll(NULL, 0, MEMORY_RETRY_MS);
     PyEval_RestoreThread(thread);
-    if (error == EAGAIN || error == EINTR) {
+    if (error == EAGAIN || error == EINTR || lacks_memory) {
       if (PyErr_CheckSignals()) return false;
     } else if (error) {
       errno = error;
