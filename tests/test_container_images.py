@@ -6,6 +6,7 @@ import json
 import os
 import random
 import shutil
+import signal
 import tarfile
 import threading
 from contextlib import ExitStack
@@ -17,6 +18,7 @@ from harness.certificates import make_certificate
 from harness.code import go_program
 from harness.netns import in_network, private_machine, without_routes
 from harness.registry import AWS_CONFIG, INDEX, aws_layers, describe, layer_of, running_registry
+from harness.support import run
 
 pytestmark = pytest.mark.xdist_group("container images")
 
@@ -398,3 +400,104 @@ def test_a_slow_pull_outlasts_its_call_and_its_control_node(cluster, tenant, reg
     assert [greeting(name) for name in ("new", "sample", "sample:1", "kept")] == ["2", "2", "2", "1"]
     changed = tenant.client.update_function_configuration(FunctionName="kept", Timeout=9)
     assert changed["LastUpdateStatus"] == "Successful"
+
+
+@pytest.mark.parametrize("folder", ["/app/shop", "/tmp/shop"])
+def test_a_working_directory_that_no_layer_holds_is_made(folder, tenant, registry):
+    deploy(tenant, push_static(registry, "static:workdir", WorkingDir=folder, Env=["GREETING=1"]))
+
+    assert tenant.invoke().result["greeting"] == "1"
+
+
+def test_an_etc_that_is_a_link_keeps_its_files(tenant, registry):
+    files = {
+        "etc": (tarfile.SYMTYPE, "/settings"),
+        "settings/shop.conf": "open",
+        "var/task/app.py": LOOKS_AROUND,
+    }
+    deploy(
+        tenant, registry.push("aws:linked", *aws_layers(), layer_of(files), Cmd=["app.handler"], **AWS_CONFIG)
+    )
+
+    assert tenant.invoke(event={"at": "open('/etc/shop.conf').read()"}).result == "open"
+
+
+def test_a_pull_outlasts_a_registrys_error_and_a_suspension(cluster, tenant, registry, serve):
+    layer, fetches = layer_of({"flaky": ""}), itertools.count()
+    is_fetching, is_resumed = threading.Event(), threading.Event()
+
+    def answer(request):
+        fetch = next(fetches) if describe(layer)["digest"] in request.path else None
+        if fetch == 0:
+            return 503, {}, b""
+        if fetch == 1:
+            is_fetching.set()
+            request.rfile.read(1)  # It returns when the suspension has ended the connection.
+            cluster.cli("tenant", "resume", tenant.name)
+            is_resumed.set()
+        return redirect_to(registry, request)
+
+    push_static(registry, "static:flaky", layer)
+    create(tenant, f"{serve(answer)}/static:flaky")
+    eventually(is_fetching.is_set)
+    cluster.cli("tenant", "suspend", tenant.name)
+    eventually(is_resumed.is_set)
+
+    assert settled(tenant)["State"] == "Active"
+
+
+def test_a_node_that_has_lost_its_lease_cannot_fail_the_pull(cluster, tenant, registry, serve):
+    layer, turns, answered = layer_of({"paused": ""}), [], []
+
+    def answer(request):
+        if describe(layer)["digest"] not in request.path:
+            return redirect_to(registry, request)
+        turns.append(turn := threading.Event())
+        turn.wait()
+        answered.append(turn)
+        return (404, {}, b"") if turn is turns[0] else redirect_to(registry, request)
+
+    def is_pulling(node):
+        return "pull" in run("ps", "-L", "-o", "comm=", "-p", node["pid"]).stdout.split()
+
+    push_static(registry, "static:paused", layer)
+    create(tenant, f"{serve(answer)}/static:paused")
+    eventually(lambda: turns)
+    (puller,) = filter(is_pulling, cluster.nodes("control"))
+    cluster.signal(puller, signal.SIGSTOP)
+    try:
+        eventually(lambda: len(turns) > 1, within=120)
+        turns[0].set()
+        eventually(lambda: answered)
+    finally:
+        cluster.signal(puller, signal.SIGCONT)
+    eventually(lambda: not is_pulling(puller) or len(turns) > 2)
+    cluster.until_ready(puller["name"])
+
+    def has_ended():
+        for turn in turns:
+            turn.set()
+        return tenant.client.get_function_configuration(**SAMPLE)["State"] != "Pending"
+
+    eventually(has_ended)
+    assert settled(tenant)["State"] == "Active"
+
+
+def test_publishing_after_a_failed_pull_gives_the_image_that_latest_runs(tenant, registry, serve):
+    broken, is_released = layer_of({"../escaped": "late"}), threading.Event()
+
+    def answer(request):
+        if describe(broken)["digest"] in request.path:
+            is_released.wait()
+        return redirect_to(registry, request)
+
+    deploy(tenant, push_static(registry, "static:old", Env=["GREETING=1"]))
+    push_static(registry, "static:late", broken)
+    tenant.client.update_function_code(**SAMPLE, ImageUri=f"{serve(answer)}/static:late", Publish=True)
+    is_released.set()
+    wanted = settled(tenant)["CodeSha256"]
+
+    version = tenant.client.publish_version(**SAMPLE, CodeSha256=wanted)
+
+    assert (version["CodeSha256"], version["State"]) == (wanted, "Active")
+    assert tenant.client.publish_version(**SAMPLE)["Version"] == version["Version"]

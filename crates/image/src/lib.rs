@@ -42,6 +42,11 @@ pub struct Image {
 }
 
 impl Image {
+    /// One that has been unpacked in this folder.
+    pub fn at(root: &Path) -> Self {
+        Self { root: root.into() }
+    }
+
     pub fn root(&self) -> &Path {
         &self.root
     }

@@ -1,6 +1,7 @@
 //! Fills an image's folder from tar archives. No entry can reach outside the folder, and only folders, plain files
 //! and links are made, without set-user-ID bits.
 
+use std::collections::HashSet;
 use std::ffi::OsStr;
 use std::fs::{self, File, Permissions};
 use std::io::{self, Read};
@@ -67,29 +68,44 @@ pub fn create(root: &Path, fill: impl FnOnce(&Path) -> Result<()>) -> Result<()>
 /// Adds a tar archive, compressed or not, on top of what is there. It may have an OCI layer's whiteouts.
 pub fn add_layer(root: &Path, layer: impl Read) -> Result<()> {
     let mut tar = tar::Archive::new(archive::decompress(layer)?);
+    let mut added = HashSet::new();
     for entry in tar.entries()? {
         let mut entry = entry?;
         let path = entry.path()?.into_owned();
-        add_entry(root, &path, &mut entry).with_context(|| format!("unpacking {}", path.display()))?;
+        add_entry(root, &path, &mut entry, &mut added)
+            .with_context(|| format!("unpacking {}", path.display()))?;
     }
     // A checksum comes after the last entry.
     io::copy(&mut tar.into_inner(), &mut io::sink())?;
     Ok(())
 }
 
-fn add_entry(root: &Path, path: &Path, entry: &mut tar::Entry<impl Read>) -> Result<()> {
+/// `added` has the layer's earlier entries, and the folders that hold them.
+fn add_entry(
+    root: &Path,
+    path: &Path,
+    entry: &mut tar::Entry<impl Read>,
+    added: &mut HashSet<PathBuf>,
+) -> Result<()> {
     ensure!(!path.components().any(|part| part == Component::ParentDir), "it leads out of the image");
     let (Some(parent), Some(name)) = (path.parent(), path.file_name()) else { return Ok(()) };
     let folder = resolve(root, parent)?;
+    if let Some(hidden) = name.to_str().and_then(|name| name.strip_prefix(".wh.")) {
+        ensure!(!matches!(hidden, "" | "." | ".."), "it is not a valid whiteout");
+        let whiteout = Whiteout { root, added };
+        return if hidden == ".wh..opq" {
+            whiteout.hide_contents(&folder)
+        } else {
+            whiteout.hide(&folder.join(hidden))
+        };
+    }
     let target = folder.join(name);
     let is_under = |dir: &&str| target.starts_with(root.join(dir));
     if !KEPT.iter().any(is_under) || LEFT_OUT.iter().any(is_under) {
         return Ok(());
     }
     fs::create_dir_all(&folder)?;
-    if let Some(hidden) = name.to_str().and_then(|name| name.strip_prefix(".wh.")) {
-        return apply_whiteout(&folder, hidden);
-    }
+    added.extend(target.ancestors().map(Path::to_owned));
     let header = entry.header().clone();
     let link_name = entry.link_name()?.unwrap_or_default().into_owned();
     if header.entry_type().is_dir() && resolve(root, path)?.is_dir() {
@@ -112,14 +128,24 @@ fn add_entry(root: &Path, path: &Path, entry: &mut tar::Entry<impl Read>) -> Res
     Ok(())
 }
 
-/// Image builders put the mark that empties a folder before the folder's new contents.
-fn apply_whiteout(folder: &Path, hidden: &str) -> Result<()> {
-    ensure!(!matches!(hidden, "" | "." | ".."), "it is not a valid whiteout");
-    if hidden == ".wh..opq" {
-        remove(folder)?;
-        return Ok(fs::create_dir(folder)?);
+/// It hides only what lower layers have, wherever in its own layer it comes.
+struct Whiteout<'a> {
+    root: &'a Path,
+    added: &'a HashSet<PathBuf>,
+}
+
+impl Whiteout<'_> {
+    fn hide(&self, path: &Path) -> Result<()> {
+        let is_from_layer = KEPT.iter().any(|dir| path.starts_with(self.root.join(dir)));
+        if is_from_layer && !self.added.contains(path) { Ok(remove(path)?) } else { self.hide_contents(path) }
     }
-    Ok(remove(&folder.join(hidden))?)
+
+    fn hide_contents(&self, folder: &Path) -> Result<()> {
+        if !folder.symlink_metadata().is_ok_and(|found| found.is_dir()) {
+            return Ok(());
+        }
+        fs::read_dir(folder)?.try_for_each(|entry| self.hide(&entry?.path()))
+    }
 }
 
 /// Makes `path` a symbolic link, in place of whatever is there.
@@ -252,6 +278,21 @@ mod tests {
         assert_eq!(fs::read_dir(outside.path()).unwrap().count(), 2);
         assert!(!root.join("usr/device").exists());
         assert_eq!(fs::metadata(root.join("usr/su")).unwrap().permissions().mode() & 0o7777, 0o755);
+    }
+
+    #[test]
+    fn a_whiteout_hides_a_whole_kept_folder_but_nothing_of_its_own_layer() {
+        let root = tempfile::tempdir().unwrap();
+        for paths in [
+            ["var/runtime/old", "etc/old", "etc/.bin/old"],
+            ["var/.wh.runtime", "etc/.bin/new", "etc/.wh..wh..opq"],
+        ] {
+            add_layer(root.path(), &layer(&paths.map(|path| (EntryType::Regular, path, "")))[..]).unwrap();
+        }
+
+        let exists = ["var/runtime/old", "etc/old", "etc/.bin/old", "etc/.bin/new"]
+            .map(|path| root.path().join(path).exists());
+        assert_eq!(exists, [false, false, false, true]);
     }
 
     #[test]

@@ -196,6 +196,10 @@ fn execute(launch: &Launch, channel: &UnixStream, requests: Option<&OwnedFd>) ->
 }
 
 fn command(program: &Path, launch: &Launch) -> Command {
+    if launch.container.is_some() {
+        // It may be beneath /tmp, which starts empty. If it is still missing, the start says so.
+        let _ = std::fs::create_dir_all(&launch.working_directory);
+    }
     let mut command = Command::new(program);
     command.env_clear().envs(&launch.environment).current_dir(&launch.working_directory);
     command

@@ -4,6 +4,7 @@ mod login;
 mod proxy;
 mod uri;
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::io::{self, Read};
 use std::net::SocketAddr;
@@ -16,7 +17,7 @@ use futures::stream::BoxStream;
 use hex::FromHex;
 use model::{CodeHash, ContainerCommand, Secret};
 use oci_client::client::ClientProtocol;
-use oci_client::errors::OciDistributionError;
+use oci_client::errors::{DigestError, OciDistributionError, OciErrorCode};
 use oci_client::secrets::RegistryAuth;
 use serde::Deserialize;
 use tokio::runtime::{Builder, Runtime};
@@ -31,6 +32,7 @@ pub const ARCHITECTURE: &str = if cfg!(target_arch = "aarch64") { "arm64" } else
 const MAX_LAYERS: usize = 256;
 
 /// Says whether an address may be connected to. It is asked again every second for as long as a connection lasts.
+/// A refusal counts as [`Denied`], unless it is marked [`Unavailable`].
 pub type EgressCheck = Arc<dyn Fn(SocketAddr) -> Result<()> + Send + Sync>;
 
 #[derive(Clone, Default, Deserialize)]
@@ -46,6 +48,11 @@ pub struct Credentials {
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct Denied(pub String);
+
+/// In an error's context, it says that the same call may succeed later.
+#[derive(Debug, thiserror::Error)]
+#[error("the registry can't be reached")]
+pub struct Unavailable;
 
 pub struct Manifest {
     /// That of the manifest for this machine's architecture.
@@ -128,6 +135,30 @@ impl Registry {
         let stream = Box::pin(futures::StreamExt::fuse(stream));
         Ok(LayerReader { stream, piece: Bytes::new(), bytes_left: layer.bytes, driver: &self.driver })
     }
+
+    /// Marks an error from reading a layer as [`Unavailable`], if that was its cause. Readers of archives drop the mark.
+    pub fn explain(&self, error: Error) -> Error {
+        let lacks_mark = self.driver.was_unavailable.get() && !error.is::<Unavailable>();
+        if lacks_mark { error.context(Unavailable) } else { error }
+    }
+}
+
+/// Whether the client's error is the network's or the server's, and says nothing of the image.
+fn is_transient(error: &Error) -> bool {
+    let asks_for_retry = |status| matches!(status, 408 | 429 | 500..);
+    match error.downcast_ref() {
+        Some(OciDistributionError::ServerError { code, .. }) => asks_for_retry(*code),
+        Some(OciDistributionError::RegistryError { envelope, .. }) => {
+            envelope.errors.iter().any(|it| it.code == OciErrorCode::Toomanyrequests)
+        }
+        Some(OciDistributionError::RequestError(error)) => {
+            !error.is_redirect()
+                && !error.is_builder()
+                && error.status().is_none_or(|it| asks_for_retry(it.as_u16()))
+        }
+        Some(_) => false,
+        None => error.downcast_ref().and_then(io::Error::get_ref).is_some_and(|it| !it.is::<DigestError>()),
+    }
 }
 
 /// Whether the server answered a handshake with something other than TLS.
@@ -185,13 +216,14 @@ struct Driver {
     runtime: Option<Runtime>,
     proxy: Option<Arc<Proxy>>,
     cancelled: CancellationToken,
+    was_unavailable: Cell<bool>,
 }
 
 impl Driver {
     fn start(egress: Option<EgressCheck>, cancelled: CancellationToken) -> Result<Self> {
         let runtime = Builder::new_current_thread().enable_all().build()?;
         let proxy = egress.map(|egress| runtime.block_on(Proxy::start(egress))).transpose()?;
-        Ok(Self { runtime: Some(runtime), proxy, cancelled })
+        Ok(Self { runtime: Some(runtime), proxy, cancelled, was_unavailable: false.into() })
     }
 
     fn call<T>(&self, call: impl Future<Output = Result<T, OciDistributionError>>) -> Result<T> {
@@ -215,7 +247,13 @@ impl Driver {
             .ok_or_else(|| anyhow!("it was given up"))?;
         // The client sees only that the proxy has hung up.
         result.map_err(|error| {
-            self.proxy.as_ref().and_then(|it| it.take_failure()).unwrap_or_else(|| error.into())
+            let error = match (self.proxy.as_ref().and_then(|it| it.take_failure()), error.into()) {
+                (Some(failure), _) => failure,
+                (None, error) if is_transient(&error) => error.context(Unavailable),
+                (None, error) => error,
+            };
+            self.was_unavailable.set(error.is::<Unavailable>());
+            error
         })
     }
 }

@@ -23,7 +23,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream, lookup_host};
 use tokio::time::{sleep, timeout};
 
-use crate::{Denied, EgressCheck};
+use crate::{Denied, EgressCheck, Unavailable};
 
 /// An image's manifests and configuration take far less. Parsing JSON can take 64 times its size in memory.
 const MAX_BYTES_PER_CALL: usize = 2 << 20;
@@ -98,7 +98,7 @@ impl Proxy {
         let (mut sender, connection) = client::conn::http1::handshake(TokioIo::new(near)).await?;
         tokio::spawn(connection);
         *request.uri_mut() = request.uri().path_and_query().cloned().map(Uri::from).unwrap_or_default();
-        Ok(sender.send_request(request).await?.map(Either::Right))
+        Ok(sender.send_request(request).await.context(Unavailable)?.map(Either::Right))
     }
 
     /// The name is looked up once, and the address that was checked is the one connected to.
@@ -106,7 +106,7 @@ impl Proxy {
         let host = uri.host().context("a URL has no host")?.trim_matches(['[', ']']);
         let addresses = lookup_host((host, uri.port_u16().unwrap_or(80))).await;
         let mut failure = None;
-        for address in addresses.with_context(|| format!("looking up {host}"))? {
+        for address in addresses.with_context(|| format!("looking up {host}")).context(Unavailable)? {
             if let Err(refusal) = self.check(address) {
                 failure.get_or_insert(refusal);
                 continue;
@@ -117,14 +117,19 @@ impl Proxy {
                 .flatten()
             {
                 Ok(server) => return Ok(server),
-                Err(error) => failure = Some(anyhow!("can't connect to {address}: {error}")),
+                Err(error) => {
+                    failure = Some(anyhow!("can't connect to {address}: {error}").context(Unavailable))
+                }
             }
         }
         Err(failure.unwrap_or_else(|| anyhow!("{host} has no address")))
     }
 
     fn check(&self, address: SocketAddr) -> Result<()> {
-        (self.egress)(address).map_err(|refusal| Denied(format!("{refusal:#}")).into())
+        (self.egress)(address).map_err(|refusal| match refusal.is::<Unavailable>() {
+            true => refusal,
+            false => Denied(format!("{refusal:#}")).into(),
+        })
     }
 
     async fn relay(self: Arc<Self>, client: impl AsyncRead + AsyncWrite, mut server: TcpStream) {

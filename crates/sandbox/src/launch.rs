@@ -152,9 +152,10 @@ const TEMPLATE_VARIABLE: &str = "LANTERNFISH_TEMPLATE";
 pub fn find_extensions(version: &Version, folders: Folders) -> Option<Vec<String>> {
     // A link would be followed on this machine, not in the sandbox.
     let is_folder = |path: &PathBuf| path.symlink_metadata().is_ok_and(|found| found.is_dir());
-    let in_image = version.container.as_ref().map(|_| folders.code.join(&LAYERS_DIR[1..])).filter(is_folder);
-    let folder =
-        folders.layers.or(in_image.as_deref()).map(|layers| layers.join(EXTENSIONS_DIR)).filter(is_folder);
+    let folder = match version.container {
+        Some(_) => image::Image::at(folders.code).locate(Path::new(LAYERS_DIR).join(EXTENSIONS_DIR)),
+        None => folders.layers.map(|layers| layers.join(EXTENSIONS_DIR)).filter(is_folder),
+    };
     let entries = folder.and_then(|folder| folder.read_dir().ok()).into_iter().flatten().flatten();
     let programs = entries.take(10 * MAX_EXTENSIONS).filter(|entry| !is_folder(&entry.path()));
     let names: Vec<_> =

@@ -1,5 +1,5 @@
 //! Pulls that have outlasted their calls. The node that pulls holds a lease in the version's record, so one whose node has
-//! died is taken over by another.
+//! died is taken over by another. A lease's end is also its fencing token: whoever finds a later one than it wrote has lost it.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -21,8 +21,38 @@ const SEARCH_INTERVAL: Duration = Duration::from_secs(2);
 /// A transaction in etcd holds a limited number of records, and an image's can be large.
 const MAX_VERSIONS_PER_CHANGE: usize = 8;
 
-pub fn new_lease() -> PullState {
-    PullState::Leased { until_unix_ms: unix_ms() + LEASE.as_millis() as u64 }
+#[derive(Clone, Copy)]
+pub(super) struct Lease {
+    until_unix_ms: u64,
+}
+
+impl Lease {
+    pub fn from_now() -> Self {
+        Self { until_unix_ms: unix_ms() + LEASE.as_millis() as u64 }
+    }
+
+    pub fn state(self) -> PullState {
+        PullState::Leased { until_unix_ms: self.until_unix_ms }
+    }
+
+    fn check(self, account: &Account, source: &PinnedImage) -> Result<()> {
+        match in_progress(account).get(source) {
+            Some(end) if *end > self.until_unix_ms => {
+                Err(Error::conflict("Another node has taken the lease"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Replaces it with a new one, unless another node has.
+    async fn renew(self, platform: &Caller, source: &PinnedImage) -> Result<Self> {
+        let new = Self::from_now();
+        let replace = |account: &mut Account| {
+            self.check(account, source)?;
+            change_waiting(account, source, |version| set_state(version, source, new.state()))
+        };
+        platform.save(&[], replace).await.map(|_| new)
+    }
 }
 
 /// The account's images that are being pulled, each with the end of its lease.
@@ -46,15 +76,11 @@ pub async fn take_over_expired(control: Arc<Control>) {
         for &tenant in tenants.in_catalog(&catalog) {
             let leases = in_progress(&catalog.accounts[&tenant]);
             for (source, end) in leases.into_iter().filter(|(_, end)| *end < unix_ms()) {
-                let take_lease = |account: &mut Account| {
-                    if in_progress(account).get(source) != Some(&end) {
-                        return Err(Error::conflict("Another node has taken the lease"));
-                    }
-                    change_waiting(account, source, |version| set_state(version, source, new_lease()))
-                };
-                if Caller::for_operator(&control, tenant).save(&[], take_lease).await.is_ok() {
+                let (expired, platform) =
+                    (Lease { until_unix_ms: end }, Caller::for_operator(&control, tenant));
+                if let Ok(lease) = expired.renew(&platform, source).await {
                     let pull = Pull::start(&control, tenant, source.clone());
-                    tokio::spawn(see_through(control.clone(), tenant, source.clone(), pull));
+                    tokio::spawn(see_through(control.clone(), tenant, source.clone(), pull, lease));
                 }
             }
         }
@@ -62,25 +88,23 @@ pub async fn take_over_expired(control: Arc<Control>) {
 }
 
 /// Saves the pull's result in the versions that wait for it. If our own stores fail, the lease expires and it begins again.
+/// An image is the same whoever has pulled it, but only the lease's holder may record a failure.
 pub(super) async fn see_through(
     control: Arc<Control>,
     tenant: TenantId,
     source: PinnedImage,
     mut pull: Pull,
+    mut lease: Lease,
 ) {
     let (platform, source) = (Caller::for_operator(&control, tenant), &source);
     let result = loop {
         if let Ok(result) = timeout(RENEW_INTERVAL, pull.result()).await {
             break result;
         }
-        let renew =
-            |account: &mut Account| change_waiting(account, source, |it| set_state(it, source, new_lease()));
-        if platform
-            .save(&[], renew)
-            .await
-            .is_err_and(|error| error.status == axum::http::StatusCode::NOT_FOUND)
-        {
-            return;
+        match lease.renew(&platform, source).await {
+            Ok(renewed) => lease = renewed,
+            Err(error) if error.status == axum::http::StatusCode::NOT_FOUND => return,
+            Err(_) => {}
         }
     };
     if let Err(Some(NotStored(error))) = result.as_ref().map_err(anyhow::Error::downcast_ref)
@@ -96,7 +120,13 @@ pub(super) async fn see_through(
         }
         Err(error) => set_state(version, source, failure(error)),
     };
-    while platform.save(&[], |account| change_waiting(account, source, finish)).await.is_ok() {}
+    let record = |account: &mut Account| {
+        if result.is_err() {
+            lease.check(account, source)?;
+        }
+        change_waiting(account, source, finish)
+    };
+    while platform.save(&[], record).await.is_ok() {}
 }
 
 /// Changes the first few versions that wait for `source`. Fails with 404 if none does.

@@ -16,6 +16,7 @@ pub use lanes::Lanes;
 use model::{Account, Code, ContainerImage, ImagePull, PinnedImage, PullState, Version, VersionState};
 use tokio::time::{Instant, timeout_at};
 
+use self::background::Lease;
 use self::pull::{Pull, Pulled};
 use self::registry::Access;
 use crate::caller::Caller;
@@ -34,6 +35,8 @@ const MAX_REASON_BYTES: usize = 1024;
 pub struct NewImage {
     source: PinnedImage,
     progress: Progress,
+    /// For a pull that outlasts the call.
+    lease: Lease,
 }
 
 enum Progress {
@@ -58,7 +61,7 @@ impl NewImage {
         let manifest = manifest.context("the registry did not answer in time").flatten();
         let source =
             PinnedImage { uri: uri.into(), digest: manifest.map_err(|error| refusal(&error))?.digest };
-        Ok(Self { source, progress: Progress::NotBegun })
+        Ok(Self { source, progress: Progress::NotBegun, lease: Lease::from_now() })
     }
 
     /// Pulls the image and makes the edit, which calls [`Self::put_in`]. The edit is rehearsed first, so that a call that must
@@ -79,9 +82,16 @@ impl NewImage {
             Ok(pulled) => Progress::Done(pulled.map_err(|error| refusal(&error))?.into()),
             Err(_) => Progress::UnderWay(pull),
         };
+        self.lease = Lease::from_now();
         let saved = caller.save_or_settle(&[], |account| edit(account, &self)).await?;
         if let Progress::UnderWay(pull) = self.progress {
-            tokio::spawn(background::see_through(caller.control.clone(), caller.id, self.source, pull));
+            tokio::spawn(background::see_through(
+                caller.control.clone(),
+                caller.id,
+                self.source,
+                pull,
+                self.lease,
+            ));
         }
         caller.confirm(saved).await
     }
@@ -92,8 +102,7 @@ impl NewImage {
             Progress::Done(pulled) => install(version, pulled.code, &pulled.image),
             Progress::NotBegun | Progress::UnderWay(_) => {
                 let container = Arc::make_mut(version.container.get_or_insert_default());
-                container.pull =
-                    Some(ImagePull { source: self.source.clone(), state: background::new_lease() });
+                container.pull = Some(ImagePull { source: self.source.clone(), state: self.lease.state() });
                 if container.image.is_none() {
                     version.state = VersionState::AwaitingRuntime;
                 }

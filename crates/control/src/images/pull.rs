@@ -10,7 +10,7 @@ use image::container::Converter;
 use model::{Account, Code, CodeKey, ContainerImage, PinnedImage, TenantId, limits};
 use oci::{ImageUri, Registry};
 use tokio::sync::mpsc;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::NotStored;
@@ -21,6 +21,8 @@ use crate::error::unavailable;
 
 const MIN_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_TIMEOUT: Duration = Duration::from_secs(30 * 60);
+const MIN_BACKOFF: Duration = Duration::from_secs(1);
+const MAX_BACKOFF: Duration = Duration::from_secs(15);
 
 /// Dropping it gives the pull up.
 pub struct Pull(AbortOnDropHandle<Result<Pulled>>);
@@ -42,31 +44,51 @@ struct StoredParts {
 impl Pull {
     pub fn start(control: &Arc<Control>, tenant: TenantId, source: PinnedImage) -> Self {
         let caller = Caller::for_operator(control, tenant);
-        Self(AbortOnDropHandle::new(tokio::spawn(async move {
-            // A rollback must not wait behind the account's other pulls.
-            if let Some(pulled) = find_stored(&*caller.account().await.map_err(NotStored)?, &source) {
-                return Ok(pulled);
-            }
-            let _turn = caller.locks.pulling_image.lock().await;
-            let account = caller.account().await.map_err(NotStored)?;
-            if let Some(pulled) = find_stored(&account, &source) {
-                return Ok(pulled);
-            }
-            if let Some(wait) = account.tenant.usage.upload_bytes.retry_after(wire::unix_ms()) {
-                sleep(wait).await;
-            }
-            let retention = Duration::from_secs(caller.control.settings.unused_code_retention_s);
-            // No version names the parts yet, so they would be collected after the retention.
-            let allowed = (retention / 2).clamp(MIN_TIMEOUT, MAX_TIMEOUT);
-            let pulled = caller.control.pulls.run(|| timeout(allowed, pull(&caller, source.clone()))).await;
-            pulled.with_context(|| format!("it took over {} s", allowed.as_secs()))?
-        })))
+        Self(AbortOnDropHandle::new(tokio::spawn(pull_with_retries(caller, source))))
     }
 
     /// Dropping this leaves the pull running.
     pub async fn result(&mut self) -> Result<Pulled> {
         (&mut self.0).await?
     }
+}
+
+/// It tries again while the registry is unavailable, for [`MAX_TIMEOUT`] or for as long as the account is suspended.
+async fn pull_with_retries(caller: Caller, source: PinnedImage) -> Result<Pulled> {
+    let (mut began, mut backoff) = (Instant::now(), MIN_BACKOFF);
+    loop {
+        let result = find_or_pull(&caller, source.clone()).await;
+        if caller.control.mirror.catalog().accounts.get(&caller.id).is_some_and(|it| it.tenant.is_suspended) {
+            began = Instant::now();
+        }
+        match result {
+            Err(error) if error.is::<oci::Unavailable>() && began.elapsed() < MAX_TIMEOUT => {
+                sleep(backoff).await
+            }
+            result => return result,
+        }
+        backoff = MAX_BACKOFF.min(2 * backoff);
+    }
+}
+
+async fn find_or_pull(caller: &Caller, source: PinnedImage) -> Result<Pulled> {
+    // A rollback must not wait behind the account's other pulls.
+    if let Some(pulled) = find_stored(&*caller.account().await.map_err(NotStored)?, &source) {
+        return Ok(pulled);
+    }
+    let _turn = caller.locks.pulling_image.lock().await;
+    let account = caller.account().await.map_err(NotStored)?;
+    if let Some(pulled) = find_stored(&account, &source) {
+        return Ok(pulled);
+    }
+    if let Some(wait) = account.tenant.usage.upload_bytes.retry_after(wire::unix_ms()) {
+        sleep(wait).await;
+    }
+    let retention = Duration::from_secs(caller.control.settings.unused_code_retention_s);
+    // No version names the parts yet, so they would be collected after the retention.
+    let allowed = (retention / 2).clamp(MIN_TIMEOUT, MAX_TIMEOUT);
+    let pulled = caller.control.pulls.run(|| timeout(allowed, pull(caller, source.clone()))).await;
+    pulled.with_context(|| format!("it took over {} s", allowed.as_secs()))?
 }
 
 async fn pull(caller: &Caller, source: PinnedImage) -> Result<Pulled> {
@@ -114,7 +136,7 @@ fn convert(
     for (number, layer) in (1..).zip(&manifest.layers) {
         let added =
             registry.layer(layer).and_then(|layer| converter.add_layer(layer, &|| new_parts.is_closed()));
-        added.with_context(|| format!("layer {number}"))?;
+        added.map_err(|error| registry.explain(error)).with_context(|| format!("layer {number}"))?;
     }
     let disk = converter.disk_use();
     drop(converter);

@@ -38,7 +38,11 @@ impl Access {
             let account = catalog.accounts.get(&tenant).filter(|it| !it.tenant.is_suspended);
             control.egress.check_for_tenant(
                 address,
-                &account.context("the account is suspended")?.tenant.private_networks,
+                &account
+                    .context("the account is suspended")
+                    .context(oci::Unavailable)?
+                    .tenant
+                    .private_networks,
             )
         };
         Ok(Self { uri, credentials, egress: Arc::new(egress) })

@@ -80,7 +80,10 @@ pub fn publish(function: &mut Function, description: Option<&str>) -> Result<Arc
         if renamed.code.hash == newest.code.hash {
             renamed.code = newest.code;
         }
-        if latest.modified_unix_ms == modified_unix_ms || renamed == **newest {
+        // A pull that fails changes no time, but leaves `$LATEST` with its old image and the published version with none.
+        let has_same_image = latest.container_image().map(|it| it.source.digest)
+            == newest.container_image().map(|it| it.source.digest);
+        if (latest.modified_unix_ms == modified_unix_ms && has_same_image) || renamed == **newest {
             return Ok(newest.clone());
         }
     }

@@ -72,6 +72,11 @@ impl<F: FnMut(Vec<u8>) -> io::Result<()>> Converter<F> {
     }
 
     fn add_entry(&mut self, entry: &mut tar::Entry<impl Read>) -> Result<()> {
+        if entry.header().entry_type().is_file() {
+            let mut extensions = entry.pax_extensions()?.into_iter().flatten().flatten();
+            let is_sparse = extensions.any(|it| it.key_bytes().starts_with(b"GNU.sparse."));
+            ensure!(!is_sparse, "it is a sparse file in the PAX format; make the layer without `--sparse`");
+        }
         let path = self.tree.resolve(&entry.path_bytes())?;
         let Some((name, folder)) = path.split_last() else { return Ok(()) };
         let (header, target) = (entry.header(), entry.link_name_bytes().unwrap_or_default());
@@ -92,7 +97,10 @@ impl<F: FnMut(Vec<u8>) -> io::Result<()>> Converter<F> {
                     is_executable,
                 })?;
             }
-            // Devices and pipes are left out.
+            // Devices and pipes are left out, but still replace what was there.
+            (_, EntryType::Char | EntryType::Block | EntryType::Fifo) => {
+                self.tree.hide(folder, Some(name))?
+            }
             _ => {}
         }
         std::mem::take(&mut self.tree.steps).iter().try_for_each(|step| self.write(step, entry))

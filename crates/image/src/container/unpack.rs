@@ -19,6 +19,8 @@ use crate::{Image, MACHINE_FILES_DIR, tree};
 pub const MOUNT_POINTS: [&str; 4] = ["/proc", "/tmp", "/dev", MACHINE_FILES_DIR];
 /// In `/etc`, each is replaced by the worker's.
 const MACHINE_FILES: [&str; 4] = ["passwd", "group", "hosts", "resolv.conf"];
+/// They are not counted in the image's size.
+const MAX_ADDED_FOLDERS: usize = 32;
 const MAX_LIBC_BYTES: u64 = 16 << 20;
 const BUFFER_BYTES: usize = 256 << 10;
 /// Each sandbox has a user ID of its own.
@@ -38,15 +40,24 @@ pub fn unpack(parts: impl Read, root: &Path, preload: &[u8]) -> Result<()> {
         apply(&folder, postcard::from_bytes(&encoded)?, &mut input)?;
     }
     for dir in ["/etc", "/run"].into_iter().chain(MOUNT_POINTS) {
-        if !root.join(&dir[1..]).symlink_metadata().is_ok_and(|found| found.is_dir()) {
+        let found = if dir == "/etc" { tree::resolve(root, dir.as_ref()).ok() } else { None };
+        if !found.unwrap_or(root.join(&dir[1..])).symlink_metadata().is_ok_and(|found| found.is_dir()) {
             make_folder(&tree::vacate(root, dir)?)?;
         }
     }
-    let preloads = root.join("etc/ld.so.preload").symlink_metadata().is_err() && can_load(root, preload);
+    let preloads = tree::resolve(root, "/etc".as_ref())?.join("ld.so.preload").symlink_metadata().is_err()
+        && can_load(root, preload);
     for name in MACHINE_FILES.into_iter().chain(preloads.then_some("ld.so.preload")) {
         tree::link(root, &format!("/etc/{name}"), Path::new(MACHINE_FILES_DIR).join(name))?;
     }
     Ok(())
+}
+
+/// Makes a folder that no layer holds, as container runtimes do for `WORKDIR`. If it can't be made, each start says so.
+pub fn make_working_directory(root: &Path, path: &str) {
+    let Ok(folder) = tree::resolve(root, path.as_ref()) else { return };
+    let missing = Vec::from_iter(folder.ancestors().take_while(|it| !it.exists()));
+    let _ = missing.into_iter().rev().take(MAX_ADDED_FOLDERS).try_for_each(make_folder);
 }
 
 fn apply(root: &File, step: Step, contents: &mut impl BufRead) -> Result<()> {

@@ -26,8 +26,11 @@ impl<S: Source> Cache<S> {
         self.reserve(name, image.disk_bytes, image.inodes)?;
         let (unpacked, (sender, parts)) = (self.new_folder(name), mpsc::channel(1));
         let (root, parts) = (unpacked.path.clone(), Joined { parts, part: None });
-        let unpack =
-            IO_POOL.spawn_blocking(move || image::container::unpack(parts, &root, init::native::PRELOAD));
+        let working_directory = image.command.working_directory.clone();
+        let unpack = IO_POOL.spawn_blocking(move || {
+            image::container::unpack(parts, &root, init::native::PRELOAD)
+                .map(|()| image::container::make_working_directory(&root, &working_directory))
+        });
         let fetch = async move {
             let mut previous: Option<(_, oneshot::Receiver<()>)> = None;
             for &part in &image.parts {

@@ -1,0 +1,13 @@
+# An image silently lost a linked `/etc` or `/opt/extensions`, and sparse files
+
+**Found by:** a model testing the connectors.
+
+**Showed:** An `/etc` that was a link became an empty folder. Extensions behind a link never started. A sparse file in the PAX format landed under another name, and a pipe did not hide the file that it replaced.
+
+**Cause:** Links were never followed, for fear of leaving the image. `tar` does not read PAX's sparse files.
+
+**Fix:** Both links are followed within the image. Such a sparse file is refused, with advice. A device or pipe hides what lower layers have there. A `/run` that is a link is still replaced, because the worker's files are mounted beneath it.
+
+**Test:** `test_an_etc_that_is_a_link_keeps_its_files`.
+
+**Cost:** Nothing.
