@@ -114,7 +114,7 @@ class Clients:
 
     def create(self, function, what="code", build=1, **own):
         settings = dict(Runtime="python3.11", Handler="handler.handle", Timeout=TIMEOUT_S, Publish=True) | own
-        role, code = "arn:aws:iam::123456789012:role/audit", {"ZipFile": self.pack(function, build)}
+        role, code = "arn:aws:iam::000000000000:role/audit", {"ZipFile": self.pack(function, build)}
         return self.change(what, function, build, "create_function", Role=role, Code=code, **settings)
 
     def publish(self, function, version, what="code"):

@@ -25,7 +25,9 @@ def describe(addresses):
         f'[[machine]]\nname = "machine-{number}"\naddress = "{address}"\nnodes = {json.dumps(nodes)}\n'
         for number, (address, nodes) in enumerate(zip(addresses, layout(len(addresses))))
     )
-    return f'region = "audit-1"\npartitions = 2\n[settings]\n{timers}{machines}'
+    return (
+        f'region = "audit-1"\npartitions = 2\n[settings]\nfrontend_requires_tls = false\n{timers}{machines}'
+    )
 
 
 def layout(machines):

@@ -77,4 +77,7 @@ No buyer failed. We have not found out how much of the frameworks' waits is that
 - Formatting or slicing a deferred ID ends the sharing, and what follows pays in full. Caching pure work would halve that.
 - Node has a watcher of its own, and the two could share their rules for system calls.
 - Standby goes by what was changed last. Use would be a better guide for a tenant with many functions.
-- The two new `prctl` permissions have been reviewed only by their author, who also wrote all of the differential test's cases.
+- One author wrote all of the differential test's cases.
+- A second model read the two new `prctl` permissions in `init/src/seccomp.rs`, without running attacks or reading the kernel's source, and found no way to another tenant.
+  `PR_SET_SYSCALL_USER_DISPATCH` turns the thread's own calls into signals: a diverted call does not run, every other meets the filter, and `fork` clears the setting.
+  `PR_SET_TSC` is inherited, so a template can make its own clones fault when they read the clock, which it could kill anyway.

@@ -178,3 +178,26 @@ def test_what_is_not_listed_is_denied_to_the_widest_limited_key(tenant):
 def test_terms_that_are_unclear_make_no_key(tenant, terms):
     assert tenant.http("POST", KEYS, terms).status == 400
     assert len(tenant.http("GET", KEYS).json()["keys"]) == 1
+
+
+def test_a_deploy_key_cannot_keep_another_functions_log_from_being_read(shop):
+    key = new_key(shop, "--may", "deploy", "--function", "shop-*")
+    group = "/aws/lambda/payroll"
+    request_id = shop.invoke("payroll").request_id
+
+    key.client.update_function_configuration(FunctionName="shop-till", LoggingConfig={"LogGroup": group})
+
+    eventually(
+        lambda: request_id in str(shop.connect("logs").filter_log_events(logGroupName=group)["events"])
+    )
+
+
+def test_a_tenants_first_key_expires_with_the_operators_key_that_made_it(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    expires = datetime.fromtimestamp(int(time.time()) + 3600, UTC)
+    operator = Caller(cluster, cluster.operator.http("POST", KEYS, {"expires": expires.isoformat()}).json())
+
+    made = operator.http("POST", "/lanternfish/v1/tenants", {"name": "shop", "concurrency": 1}).json()
+
+    [key] = Caller(cluster, made).http("GET", KEYS).json()["keys"]
+    assert key["expires"] and datetime.fromisoformat(key["expires"]) == expires

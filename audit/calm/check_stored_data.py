@@ -35,7 +35,7 @@ def shop(up):
         Name="payday",
         ScheduleExpression="at(2099-01-01T00:00:00)",
         FlexibleTimeWindow={"Mode": "OFF"},
-        Target={"Arn": shop.arn("f"), "RoleArn": "arn:aws:iam::123456789012:role/audit"},
+        Target={"Arn": shop.arn("f"), "RoleArn": "arn:aws:iam::000000000000:role/audit"},
     )
     assert shop.invoke("f:live", LINE).result == [CODE, VARIABLE]
     assert wait_until(lambda: LINE in shop.log("f") and belongings(shop)["invokes"], 30)

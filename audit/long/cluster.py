@@ -33,7 +33,7 @@ class Machines(LocalCluster):
             f'[[machine]]\nname = "m-{node}"\naddress = "{address}"\nnodes = ["{node}"]\n'
             for node, address in self.ADDRESSES.items()
         )
-        return f'region = "audit-1"\npartitions = {PARTITIONS}\n[settings]\n{timers}{machines}'
+        return f'region = "audit-1"\npartitions = {PARTITIONS}\n[settings]\nfrontend_requires_tls = false\n{timers}{machines}'
 
     def attempt(self, *arguments):
         """An operator's command that may fail."""

@@ -28,9 +28,7 @@ class Region(LocalCluster):
             f'[[machine]]\nname = "m-{node}"\naddress = "{address}"\nnodes = ["{node}"]\nzone = "z{zone_of(node)}"\n'
             for node, address in self.ADDRESSES.items()
         )
-        return (
-            f'region = "audit-1"\npartitions = 2\n[settings]\nevent_retry_ms = {RETRY_S * 1000}\n{machines}'
-        )
+        return f'region = "audit-1"\npartitions = 2\n[settings]\nfrontend_requires_tls = false\nevent_retry_ms = {RETRY_S * 1000}\n{machines}'
 
     def create_tenant(self, name: str, limit: int) -> dict[str, str]:
         return dict(self.operate("tenant", "create", name, "--concurrency", limit, "--json"))

@@ -38,6 +38,9 @@ class Try(NamedTuple):
 def set_up(clients: Tenants) -> None:
     clients.add("vault", "rival")
     for tenant, role, text in ("vault", "treasurer", MARK), ("rival", "own", "plain"):
+        if tenant == "rival":  # Only an account with no roles may name one that it lacks.
+            impostor = errand(clients, "rival/impostor", NAMES["treasurer"])
+            clients.must(tenant, "lambda", "create_function", **impostor)
         made = dict(RoleName=role, AssumeRolePolicyDocument=TRUST, Description=text)
         NAMES[role] = clients.must(tenant, "iam", "create_role", **made)["Role"]["Arn"]
         clients.must(
@@ -50,7 +53,7 @@ def set_up(clients: Tenants) -> None:
     assert clients.create(PAYROLL, Handler="tenants/entries.page", Description=MARK, **secretive)
     assert clients.create(TILL) and clients.create("rival/stall", Handler="tenants/entries.page")
     errands = [(ERRAND, ROLE), ("vault/clerk", NAMES["treasurer"]), ("rival/errand", NAMES["own"])]
-    for function, role in [*errands, ("rival/impostor", NAMES["treasurer"])]:
+    for function, role in errands:
         clients.must(function.split("/")[0], "lambda", "create_function", **errand(clients, function, role))
     for tenant, name in ("vault", "payroll"), ("rival", "stall"):
         clients.must(tenant, "lambda", "create_function_url_config", FunctionName=name, AuthType="NONE")

@@ -16,7 +16,7 @@ from ..clients import Clients
 from ..cluster import LocalCluster
 from ..record import Journal, Record
 
-ROLE = "arn:aws:iam::123456789012:role/audit"  # Nobody has created it.
+ROLE = "arn:aws:iam::000000000000:role/audit"  # Nobody has created it.
 HANDLERS = ["entries.py", "imports.py", "imports.cjs"]
 
 

@@ -16,7 +16,7 @@ from .code import sample_code
 from .service_model import check_response
 from .support import eventually, run
 
-ROLE = "arn:aws:iam::123456789012:role/test"
+ROLE = "arn:aws:iam::000000000000:role/test"
 # The function that `Tenant.deploy` makes unless told otherwise: as boto3 names it, and its path for invokes.
 SAMPLE = {"FunctionName": "sample"}
 INVOKE = "/2015-03-31/functions/sample/invocations"

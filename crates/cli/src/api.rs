@@ -268,10 +268,16 @@ fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
 
 /// What makes this program, the AWS CLI and the SDKs act as a tenant.
 pub fn exports(cluster: &Manifest, key: &KeyPair) -> String {
+    let mut endpoint = cluster.endpoints[0].clone();
+    let address = endpoint.strip_prefix("http://").and_then(|it| it.parse::<std::net::SocketAddr>().ok());
+    // Front-ends refuse plain HTTP from other machines by default.
+    if let Some(address) = address.filter(|it| !it.ip().is_loopback()) {
+        endpoint = format!("https://{address}");
+    }
     format!(
         "export AWS_ENDPOINT_URL={} AWS_REGION={region} AWS_DEFAULT_REGION={region}\n\
          export AWS_ACCESS_KEY_ID={} AWS_SECRET_ACCESS_KEY={}",
-        cluster.endpoints[0],
+        endpoint,
         key.access_key_id,
         key.secret_access_key.0,
         region = cluster.region,

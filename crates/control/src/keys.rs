@@ -120,21 +120,12 @@ async fn list(holder: Holder) -> Result<Json<Value>> {
 /// The only time that the secret is shown.
 async fn create(holder: Holder, Body(terms): Body<KeyTerms>) -> Result<(StatusCode, Json<KeyPair>)> {
     check_terms(&terms, holder.principal)?;
-    let (pair, key) = draw(holder.principal);
     let plan = |catalog: &Catalog| {
-        let mut key = AccessKey { terms: terms.clone(), ..key.clone() };
-        // Or a key could outlive its own expiry through another.
-        if let Some(latest) = catalog.keys.get(&holder.signed_with).and_then(|signer| signer.terms.expires)
-            && *key.terms.expires.get_or_insert(latest) > latest
-        {
-            return Err(Error::forbidden(format!(
-                "This key expires at {latest}, and can't make one that lasts longer."
-            )));
-        }
+        let (pair, key) = draw(catalog, holder.principal, terms.clone())?;
         within_quota(holder.keys(catalog).count() + 1, MAX_KEYS, "access keys")?;
-        Ok((holder.change(catalog, &pair.access_key_id, Some(&key))?, ()))
+        Ok((holder.change(catalog, &pair.access_key_id, Some(&key))?, pair))
     };
-    holder.control.transact(plan).await?;
+    let (_, pair) = holder.control.transact(plan).await?;
     Ok((StatusCode::CREATED, Json(pair)))
 }
 
@@ -237,13 +228,26 @@ pub async fn enter_operator_key(control: &Control, credentials: &std::path::Path
 }
 
 /// A new key: as its holder is given it, and as etcd keeps it.
-pub fn draw(holder: Principal) -> (KeyPair, AccessKey) {
+pub fn draw(catalog: &Catalog, holder: Principal, mut terms: KeyTerms) -> Result<(KeyPair, AccessKey)> {
+    // Or a key could outlive its own expiry through another.
+    if let Some(latest) = key_of_this_call().and_then(|signer| catalog.keys.get(&signer)?.terms.expires)
+        && *terms.expires.get_or_insert(latest) > latest
+    {
+        return Err(Error::forbidden(format!(
+            "This key expires at {latest}, and can't make one that lasts longer."
+        )));
+    }
+    if let Principal::Tenant(tenant) = holder
+        && catalog.accounts.get(&tenant).is_some_and(|account| account.tenant.deletion.is_some())
+    {
+        return Err(Error::conflict("The tenant is being deleted"));
+    }
     let mut random = rand::rng();
     // Not AWS's `AKIA`, or secret scanners would report our keys to AWS.
     let access_key_id = format!("LFAK{}", Alphanumeric.sample_string(&mut random, 16).to_uppercase());
     let secret = Secret(Alphanumeric.sample_string(&mut random, 40));
-    let key = AccessKey::new(holder, secret.clone(), unix_ms());
-    (KeyPair { access_key_id, secret_access_key: secret }, key)
+    let key = AccessKey { terms, ..AccessKey::new(holder, secret.clone(), unix_ms()) };
+    Ok((KeyPair { access_key_id, secret_access_key: secret }, key))
 }
 
 /// Whose keys a call is about: the caller's, or those of the tenant that an operator names.

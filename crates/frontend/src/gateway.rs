@@ -199,7 +199,9 @@ impl Gateway {
         upload: &mut Upload<'_>,
     ) -> Result<Received, ApiError> {
         if self.requires_tls && !upload.connection.is_private() {
-            return Err(ApiError::forbidden("This endpoint serves only HTTPS."));
+            return Err(ApiError::forbidden(
+                "This endpoint serves only HTTPS, unless its operator turns off frontend_requires_tls.",
+            ));
         }
         // The server would buffer what the client sends into the tunnel, where it can't be counted.
         if request.method() == Method::CONNECT && request.version() == Version::HTTP_2 {

@@ -105,6 +105,7 @@ impl Proxy {
         body: Bytes,
     ) -> Result<Response<Bytes>, ApiError> {
         let arrived = Instant::now();
+        let is_deletion = crate::route::is_deletion(request, &body);
         let mut outgoing = forwarded(request)?.map(|()| Full::new(body));
         let headers = outgoing.headers_mut();
         headers.insert(PRINCIPAL_HEADER, principal.to_string().try_into().expect("a principal is ASCII"));
@@ -124,7 +125,6 @@ impl Proxy {
         headers.extend(origin.try_into().ok().map(|origin| (HeaderName::from_static(ORIGIN_HEADER), origin)));
         headers.insert(REQUEST_ID, header_of(request_id));
 
-        let is_deletion = request.method() == Method::DELETE;
         let turns = self.turns_of(principal, is_deletion);
         // A tenant's rate slows its deletions down, and must not refuse those that wait behind them.
         let own_turn = if is_deletion { Some(turns.acquire().await) } else { None };

@@ -114,6 +114,21 @@ pub fn only_reads(request: &NormalizedRequest) -> bool {
     request.method().is_safe() || operation.is_some_and(reads)
 }
 
+/// It only picks the queue that the call waits in.
+pub fn is_deletion(request: &NormalizedRequest, body: &[u8]) -> bool {
+    /// No deletion needs a longer form.
+    const MAX_FORM_BYTES: usize = 16 << 10;
+    if request.path() != "/" {
+        return request.method() == http::Method::DELETE;
+    }
+    if let Some((_, operation)) = amz_target(request).rsplit_once('.') {
+        return model::is_deletion(operation);
+    }
+    let form = || serde_urlencoded::from_bytes::<Vec<(String, String)>>(body).unwrap_or_default();
+    body.len() <= MAX_FORM_BYTES
+        && form().iter().find(|(name, _)| name == "Action").is_some_and(|(_, it)| model::is_deletion(it))
+}
+
 pub fn amz_target(request: &NormalizedRequest) -> &str {
     request.headers().get("x-amz-target").and_then(|target| target.to_str().ok()).unwrap_or_default()
 }

@@ -1,7 +1,7 @@
 //! Reads policy documents, and refuses those that would protect less here than on AWS.
 
 use http::StatusCode;
-use model::{ApiError, PolicyDocument, PolicyRule};
+use model::{ApiError, PolicyDocument, PolicyRule, TenantId};
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
@@ -127,7 +127,7 @@ fn may_be_of_service(resource: &str, service: &str) -> bool {
     }
 }
 
-/// Only a key with no limits can give a function a role, and nobody can assume one. So conditions here protect nothing.
+/// Nobody but Lambda and Scheduler can assume a role here, so other principals' conditions protect nothing.
 pub fn check_trust_policy(text: &str) -> Result<(), ApiError> {
     for statement in statements(text)? {
         if statement.principal.is_none() {
@@ -136,23 +136,45 @@ pub fn check_trust_policy(text: &str) -> Result<(), ApiError> {
         if statement.effect == Effect::Deny {
             return Err(unenforceable("a Deny in a trust policy"));
         }
+        let is_ours = [crate::LAMBDA, crate::SCHEDULER].iter().any(|service| statement.lets_assume(service));
+        if is_ours && statement.source_accounts().any(|accounts| accounts.is_none()) {
+            return Err(unenforceable(
+                "a Condition in a trust policy, other than StringEquals on aws:SourceAccount",
+            ));
+        }
     }
     Ok(())
 }
 
-pub fn trusts(text: &str, service: &str) -> bool {
-    let names_it = |principal: &Value| {
-        let services = Texts::deserialize(&principal["Service"]);
-        *principal == "*" || services.is_ok_and(|services| services.all().iter().any(|it| it == service))
-    };
-    let assume = Text::new("sts:assumerole");
-    let lets_assume = |statement: &&Statement| {
-        either("Action", &statement.action, &statement.not_action).is_ok_and(|(actions, excludes)| {
-            actions.iter().any(|it| assume.fits(&it.to_ascii_lowercase())) != excludes
-        })
-    };
+/// A policy that an earlier release stored may have conditions that [`check_trust_policy`] refuses. Those are passed over.
+pub fn trusts(text: &str, service: &str, account: TenantId) -> bool {
+    let is_met = |accounts: Texts| accounts.all().contains(&account.to_string());
     let statements = statements(text).unwrap_or_default();
-    statements.iter().filter(lets_assume).filter_map(|it| it.principal.as_ref()).any(names_it)
+    statements.iter().any(|it| it.lets_assume(service) && it.source_accounts().flatten().all(is_met))
+}
+
+impl Statement {
+    fn lets_assume(&self, service: &str) -> bool {
+        let names_it = |principal: &Value| {
+            let services = Texts::deserialize(&principal["Service"]);
+            *principal == "*" || services.is_ok_and(|services| services.all().iter().any(|it| it == service))
+        };
+        let assume = Text::new("sts:assumerole");
+        self.principal.as_ref().is_some_and(names_it)
+            && either("Action", &self.action, &self.not_action).is_ok_and(|(actions, excludes)| {
+                actions.iter().any(|it| assume.fits(&it.to_ascii_lowercase())) != excludes
+            })
+    }
+
+    /// For each condition, the accounts that it admits, or `None` if it is about something else.
+    fn source_accounts(&self) -> impl Iterator<Item = Option<Texts>> {
+        self.condition.iter().flat_map(|(operator, tests)| {
+            tests.as_object().into_iter().flatten().map(move |(key, values)| {
+                let is_known = operator == "StringEquals" && key.eq_ignore_ascii_case("aws:SourceAccount");
+                Texts::deserialize(values).ok().filter(|_| is_known)
+            })
+        })
+    }
 }
 
 fn statements(text: &str) -> Result<Vec<Statement>, ApiError> {

@@ -23,6 +23,8 @@ const ENFORCED: [&str; 4] = [INVOKE, GET_SECRET, DESCRIBE_SECRET, "secretsmanage
 
 pub const LAMBDA: &str = "lambda.amazonaws.com";
 const SCHEDULER: &str = "scheduler.amazonaws.com";
+/// No account has this ID.
+const NO_ROLE: &str = "arn:aws:iam::000000000000:role/";
 
 /// For a function's role.
 pub fn role_allows(account: &Account, role_arn: &str, action: &str, resource: &str) -> bool {
@@ -49,7 +51,7 @@ fn allows(account: &Account, role_arn: &str, service: &str, action: &str, resour
     let attached = role.attached.iter().filter_map(|arn| document_of(account, arn));
     allow(&mut role.inline.values().chain(attached))
         && role.boundary.iter().all(|arn| allow(&mut document_of(account, arn).into_iter()))
-        && document::trusts(&role.trust_policy, service)
+        && document::trusts(&role.trust_policy, service, account.tenant.id)
 }
 
 /// How much of a role's policies one decision may have to read. The time that it takes is in proportion.
@@ -65,9 +67,23 @@ pub fn is_created(account: &Account, role_arn: &str) -> bool {
     role_with_arn(account, role_arn).is_some()
 }
 
+/// For a role that is being given to a function or a schedule. One that does not exist could invoke everything, so an account
+/// that has roles must not get one by a typing error.
+pub fn check_exists(account: &Account, role_arn: &str) -> Result<(), ApiError> {
+    if is_created(account, role_arn) || role_arn.starts_with(NO_ROLE) || roles::all(account).next().is_none()
+    {
+        return Ok(());
+    }
+    Err(ApiError::invalid(format!(
+        "The role {role_arn} does not exist in the account {}. Create it first. To go without a role, which allows \
+         invoking all of the account's functions, name {NO_ROLE}none.",
+        account.tenant.id
+    )))
+}
+
 /// Fails if the account has created this role, and `service` may not assume it.
 pub fn check_trusts(account: &Account, role_arn: &str, service: &str) -> Result<(), ApiError> {
-    let trusts = |role: &IamRole| document::trusts(&role.trust_policy, service);
+    let trusts = |role: &IamRole| document::trusts(&role.trust_policy, service, account.tenant.id);
     if role_with_arn(account, role_arn).is_none_or(trusts) {
         return Ok(());
     }

@@ -281,6 +281,9 @@ pub struct Alias {
 pub struct Canary {
     pub version: VersionNumber,
     pub parts_per_million: u32,
+    /// The `f64` that the client gave, if that is more exact. Terraform compares it with what it reads back.
+    #[serde(default, with = "crate::OnlyInRecords")]
+    pub weight_bits: Option<u64>,
 }
 
 impl Alias {

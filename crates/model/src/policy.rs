@@ -19,6 +19,9 @@ pub struct Statement {
     pub action: Action,
     /// Otherwise it is for the function's own account.
     pub is_for_everyone: bool,
+    /// Set if it names one of that account's roles. The role's own policies still decide what it may invoke.
+    #[serde(default, with = "crate::OnlyInRecords")]
+    pub role: Option<String>,
     /// Set if it is for a service instead.
     #[serde(default)]
     pub service: Option<ServicePermission>,

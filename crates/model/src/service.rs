@@ -58,3 +58,11 @@ impl Service {
             && (has_target(self) || !SERVICES.iter().any(has_target))
     }
 }
+
+/// Whether an operation only takes something away: data, a right or a trigger. It is treated as the method `DELETE` is in a
+/// service with paths: no rate or quota refuses it, and it does not wait behind other calls.
+pub fn is_deletion(operation: &str) -> bool {
+    ["Delete", "Deregister", "Detach", "Disable", "Remove", "Untag"]
+        .iter()
+        .any(|verb| operation.starts_with(verb))
+}

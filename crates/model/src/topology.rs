@@ -167,7 +167,8 @@ pub struct Settings {
     pub frontend_thread_memory_mb: usize,
     /// The connections that one such thread holds. Fewer if the limit on open files demands it.
     pub frontend_thread_connections: usize,
-    /// Refuse plain HTTP from other machines. TLS is served either way, on the same port.
+    /// Refuse plain HTTP from other machines. TLS is served either way, on the same port. Turn this off behind a load balancer
+    /// that ends TLS.
     pub frontend_requires_tls: bool,
     /// The networks of load balancers whose `X-Forwarded-` headers are passed on to function URLs' handlers.
     pub frontend_trusted_proxies: Vec<ipnet::IpNet>,
@@ -226,7 +227,7 @@ impl Default for Settings {
             placement_link_threads: None,
             frontend_thread_memory_mb: 1024,
             frontend_thread_connections: 20_000,
-            frontend_requires_tls: false,
+            frontend_requires_tls: true,
             frontend_trusted_proxies: Vec::new(),
             function_url_base: None,
             etcd_quota_mb: 8192,

@@ -43,7 +43,8 @@ struct Request {
 #[derive(Deserialize)]
 #[serde(rename_all = "PascalCase")]
 struct Routing {
-    additional_version_weights: Option<BTreeMap<String, f64>>,
+    /// As text, since serde_json may round a number's last digit wrongly.
+    additional_version_weights: Option<BTreeMap<String, Box<serde_json::value::RawValue>>>,
 }
 
 #[derive(Deserialize)]
@@ -215,10 +216,16 @@ impl Request {
                 [(version, _)] if version == "$LATEST" => {
                     return Err(Error::malformed("routingConfig", "have a version's number as its key"));
                 }
-                [(version, weight)] => Some(Canary {
-                    version: existing(version)?,
-                    parts_per_million: (in_range("routingConfig", *weight, 0.0..=1.0)? * 1e6).round() as u32,
-                }),
+                [(version, weight)] => {
+                    let version = existing(version)?;
+                    let weight = weight
+                        .get()
+                        .parse()
+                        .map_err(|_| Error::bad_content("A version's weight must be a number"))?;
+                    let parts = (in_range::<f64>("routingConfig", weight, 0.0..=1.0)? * 1e6).round();
+                    let weight_bits = (parts / 1e6 != weight).then(|| weight.to_bits());
+                    Some(Canary { version, parts_per_million: parts as u32, weight_bits })
+                }
                 _ => {
                     return Err(Error::invalid(
                         "Number of items in AdditionalVersionWeights cannot be greater than 1",
@@ -258,8 +265,9 @@ fn describe(named: &Named, name: &str, alias: &Alias) -> Value {
         "Description": alias.description,
         "RevisionId": alias.revision_id,
     });
-    if let Some(Canary { version, parts_per_million }) = alias.canary {
-        let weights = json!({ version.to_string(): f64::from(parts_per_million) / 1e6 });
+    if let Some(Canary { version, parts_per_million, weight_bits }) = alias.canary {
+        let weight = weight_bits.map_or(f64::from(parts_per_million) / 1e6, f64::from_bits);
+        let weights = json!({ version.to_string(): weight });
         described["RoutingConfig"] = json!({ "AdditionalVersionWeights": weights });
     }
     described

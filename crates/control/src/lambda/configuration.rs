@@ -94,7 +94,11 @@ impl Settings {
     /// Applies them to `$LATEST`. `account` is as it was before the call.
     pub fn apply(&self, named: &Named, account: &Account, function: &mut Function) -> Result<()> {
         let version = super::functions::revise(function);
+        let old_role = version.role.clone();
         self.apply_to_version(version)?;
+        if version.role != old_role {
+            iam::check_exists(account, &version.role)?;
+        }
         if let Some(role) = &self.role {
             iam::check_trusts(account, role, iam::LAMBDA)?;
         }

@@ -124,7 +124,9 @@ impl Permission {
             Some(_) => return Err(Error::malformed("functionUrlAuthType", "be NONE or AWS_IAM")),
         };
         let account = named.caller.id.to_string();
-        let is_own_account = self.principal == account || self.principal == root_arn(named);
+        let is_own_role = self.principal.starts_with(&format!("arn:aws:iam::{account}:role/"));
+        let role = is_own_role.then(|| no_longer_than("principal", &self.principal, 2048)).transpose()?;
+        let is_own_account = is_own_role || self.principal == account || self.principal == root_arn(named);
         let action = match (self.action.as_str(), self.principal.as_str()) {
             ("lambda:InvokeFunctionUrl", _) if is_own_account => Action::InvokeUrl { url_is_public },
             ("lambda:InvokeFunctionUrl", "*") if url_is_public != Some(false) => {
@@ -146,6 +148,7 @@ impl Permission {
             id: self.statement_id.clone(),
             action,
             is_for_everyone: !is_own_account,
+            role,
             service: None,
         })
     }
@@ -176,7 +179,7 @@ impl Permission {
             conditions: conditions.collect::<Result<_>>()?,
         });
         let action = Action::Invoke { only_by_url: false };
-        Ok(Statement { id: self.statement_id.clone(), action, is_for_everyone: false, service })
+        Ok(Statement { id: self.statement_id.clone(), action, is_for_everyone: false, role: None, service })
     }
 }
 
@@ -220,10 +223,11 @@ fn describe(named: &Named, statement: &Statement) -> Value {
             ("lambda:InvokeFunction", condition)
         }
     };
+    let own = statement.role.clone().unwrap_or_else(|| root_arn(named));
     let mut described = json!({
         "Sid": statement.id,
         "Effect": "Allow",
-        "Principal": if statement.is_for_everyone { json!("*") } else { json!({ "AWS": root_arn(named) }) },
+        "Principal": if statement.is_for_everyone { json!("*") } else { json!({ "AWS": own }) },
         "Action": action,
         "Resource": named.arn(),
     });

@@ -146,6 +146,10 @@ fn writers<'a>(account: &'a Account, group: &'a str) -> impl Iterator<Item = &'a
 /// The function whose log a group shows. That of a deleted function can still be read as `/aws/lambda/NAME`.
 pub fn function_of<'a>(account: &'a Account, identifier: &'a str) -> Result<&'a str> {
     let name = name_in(identifier);
+    // Or any key that may deploy one function could keep another's log from being read.
+    if let Some(own) = name.strip_prefix(GROUP_PREFIX).filter(|it| account.functions.contains_key(*it)) {
+        return Ok(own);
+    }
     match writers(account, name).take(2).collect::<Vec<_>>()[..] {
         [only] => Ok(only),
         [] => name

@@ -66,16 +66,16 @@ async fn create(
     while tenant.id == TenantId::default() || control.mirror.catalog().accounts.contains_key(&tenant.id) {
         tenant.id = TenantId(rand::random_range(100_000_000_000..1_000_000_000_000));
     }
-    let (pair, key) = keys::draw(Principal::Tenant(tenant.id));
     let plan = |catalog: &Catalog| {
         if catalog.tenants().any(|account| account.tenant.name == tenant.name) {
             return Err(Error::conflict(format!("A tenant named {} exists already", tenant.name)));
         }
+        let (pair, key) = keys::draw(catalog, Principal::Tenant(tenant.id), Default::default())?;
         let mut change = Change::new_tenant(&tenant);
         change.set_access_key(&pair.access_key_id, Some(&key));
-        Ok((change, ()))
+        Ok((change, pair))
     };
-    control.transact(plan).await?;
+    let (_, pair) = control.transact(plan).await?;
     let tenant = summary(&Account { tenant, ..Account::default() });
     Ok((StatusCode::CREATED, Json(CreatedTenant { tenant, key: pair })))
 }

@@ -9,6 +9,7 @@ use iam::{Form, Operation};
 use model::{Account, Version, VersionId, VersionNumber};
 
 use super::{Call, query};
+use crate::caller::Caller;
 use crate::error::{Error, Result};
 
 /// A transaction in etcd holds a limited number of records, and of bytes.
@@ -28,7 +29,11 @@ pub async fn serve(Call { caller, operation, request_id, body }: Call) -> Result
                 }
                 Ok(answer)
             };
-            caller.edit(edit).await
+            let answer = caller.edit(edit).await;
+            if operation == "CreateRole" {
+                tokio::spawn(note_remaining_roles(Caller::for_operator(&caller.control, caller.id)));
+            }
+            answer
         }
         None => Err(Error::unsupported(format!("IAM's {operation}"))),
     };
@@ -41,10 +46,27 @@ pub async fn serve(Call { caller, operation, request_id, body }: Call) -> Result
     Ok(query::respond("https://iam.amazonaws.com/doc/2010-05-08/", &operation, &request_id, &answer))
 }
 
+/// Goes on with the versions that did not fit the change which created their role.
+async fn note_remaining_roles(platform: Caller) {
+    let note = |account: &mut Account| Ok(note_created_roles(account) > 0);
+    while platform.account().await.is_ok_and(|account| has_unnoted_role(&account))
+        && platform.edit(note).await == Ok(true)
+    {}
+}
+
+fn has_unnoted_role(account: &Account) -> bool {
+    account.has_roles() && account.versions().any(|version| is_unnoted(account, version))
+}
+
+fn is_unnoted(account: &Account, version: &Version) -> bool {
+    !version.integrations.has_created_role && iam::is_created(account, &version.role)
+}
+
 /// For functions that named a role before it was created, which Lambda does not allow. Their sandboxes are replaced.
-fn note_created_roles(account: &mut Account) {
+/// Returns how many versions it has changed.
+fn note_created_roles(account: &mut Account) -> usize {
     let before = account.clone();
-    let is_due = |it: &Version| !it.integrations.has_created_role && iam::is_created(&before, &it.role);
+    let is_due = |it: &Version| is_unnoted(&before, it);
     let functions = account.functions.values_mut().filter(|it| it.versions().any(|it| is_due(it)));
     let versions =
         functions.map(Arc::make_mut).flat_map(|it| it.published.values_mut().chain([&mut it.latest]).rev());
@@ -55,13 +77,16 @@ fn note_created_roles(account: &mut Account) {
         groups.insert((version.function_name.clone(), group), bytes);
         groups.values().sum::<usize>() <= MAX_GROUP_BYTES
     };
+    let mut changed = 0;
     for version in
         versions.filter(|it| is_due(it)).take(MAX_VERSIONS_PER_CHANGE).filter(fits).map(Arc::make_mut)
     {
         version.id = VersionId(rand::random());
         Arc::make_mut(&mut version.integrations).has_created_role = true;
         version.update_provenance(|_| {});
+        changed += 1;
     }
+    changed
 }
 
 #[cfg(test)]

@@ -1,12 +1,15 @@
 //! The AWS services that share one path, and name the operation in the request. `model::SERVICES` lists them for the
 //! front-ends. A service with paths of its own has routes, as Lambda does.
 
-mod iam;
+pub mod iam;
 pub mod query;
 mod scans;
 pub mod secrets;
 
-use axum::extract::Request;
+use std::sync::Arc;
+
+use axum::extract::{FromRequestParts, Request, State};
+use axum::http::Method;
 use axum::http::request::Parts;
 use axum::response::Response;
 use axum::routing::post;
@@ -14,7 +17,7 @@ use bytes::Bytes;
 
 use crate::caller::Caller;
 use crate::error::{Error, Result};
-use crate::{Routes, access, history, logs, request, sts};
+use crate::{Control, Routes, access, history, logs, request, sts};
 
 pub fn routes() -> Routes {
     Routes::new().route("/", post(serve)).route("/service/{service}/operation/{operation}", post(serve))
@@ -29,12 +32,18 @@ pub struct Call {
     pub body: Bytes,
 }
 
-async fn serve(caller: Caller, request: Request) -> Result<Response> {
+async fn serve(State(control): State<Arc<Control>>, request: Request) -> Result<Response> {
     let (head, body) = request.into_parts();
     let body = request::read(body, request::BODY_BYTES).await?;
     let (operation, request_id) = (operation(&head, &body), header(&head, "x-amzn-requestid").to_owned());
     let service = header(&head, model::SERVICE_HEADER);
     access::check_operation(service, &operation)?;
+    // All of these calls are posted, so they are admitted by what they do.
+    let mut admitted_as = head.clone();
+    if model::is_deletion(&operation) {
+        admitted_as.method = Method::DELETE;
+    }
+    let caller = Caller::from_request_parts(&mut admitted_as, &control).await?;
     let call = Call { caller, operation, request_id, body };
     match service {
         "iam" => iam::serve(call).await,

@@ -137,6 +137,7 @@ async fn create(
             )),
             None => {
                 account.put_resource(&name, request.schedule(&caller, &arn, None)?);
+                iam::check_exists(account, &request.target.role_arn)?;
                 timers::check_count(account)
             }
         }
@@ -154,6 +155,9 @@ async fn update(
     let arn = schedule_arn(caller.region(), caller.id, &name);
     let edit = |account: &mut Account| {
         let schedule = request.schedule(&caller, &arn, Some(find(account, &name)?))?;
+        if schedule.role != find(account, &name)?.role {
+            iam::check_exists(account, &schedule.role)?;
+        }
         account.put_resource(&name, schedule);
         Ok(())
     };

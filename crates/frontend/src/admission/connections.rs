@@ -84,7 +84,7 @@ impl Connection {
 
     /// Whether its bytes are encrypted, or never leave this machine.
     pub fn is_private(&self) -> bool {
-        self.uses_tls.get() || self.is_local.get()
+        self.uses_tls.get() || self.is_local.get() || self.peer.to_canonical().is_loopback()
     }
 
     pub fn holder(&self) -> Holder {

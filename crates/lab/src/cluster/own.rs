@@ -139,7 +139,8 @@ impl OwnCluster {
 impl Shape {
     /// A later setting replaces an earlier one of the same name.
     fn all_settings(&self) -> Vec<String> {
-        let ours = [format!("frontend_threads={}", self.frontend_threads)];
+        let ours =
+            [format!("frontend_threads={}", self.frontend_threads), "frontend_requires_tls=false".into()];
         let named =
             ours.iter().chain(&self.settings).map(|setting| (setting.split('=').next(), setting.clone()));
         named.collect::<std::collections::BTreeMap<_, _>>().into_values().collect()

@@ -1,0 +1,80 @@
+"""Roles fail closed, and what takes rights away is never refused."""
+
+import json
+
+import pytest
+from botocore.exceptions import ClientError
+from harness import SAMPLE, eventually, refused, zip_of
+from harness.triggers import schedule
+from test_secrets import TRUST, new_role, new_secret, set_policy
+
+
+def account_of(tenant):
+    return tenant.connect("sts").get_caller_identity()["Account"]
+
+
+def test_an_account_with_roles_cannot_name_one_that_it_lacks(tenant):
+    typo = f"arn:aws:iam::{account_of(tenant)}:role/til"
+    arn = tenant.deploy(Role=typo)["FunctionArn"]
+    new_role(tenant, "till")
+
+    for call in (
+        lambda: tenant.deploy("other", Role=typo),
+        lambda: tenant.client.update_function_configuration(
+            **SAMPLE, Role="arn:aws:iam::123456789012:role/till"
+        ),
+        lambda: tenant.connect("scheduler").create_schedule(
+            **schedule("s", "rate(1 day)", arn, {"RoleArn": typo})
+        ),
+    ):
+        with pytest.raises(ClientError, match="does not exist in the account"):
+            call()
+    tenant.client.update_function_configuration(**SAMPLE, Role=typo, Timeout=9)
+
+
+def test_a_trust_policys_conditions_are_enforced_or_refused(tenant):
+    def role(name, operator, key, value):
+        trust = json.dumps({"Statement": TRUST["Statement"] | {"Condition": {operator: {key: value}}}})
+        return tenant.connect("iam").create_role(RoleName=name, AssumeRolePolicyDocument=trust)["Role"]["Arn"]
+
+    tenant.deploy(Role=role("ours", "StringEquals", "aws:SourceAccount", account_of(tenant)))
+    with refused(400, "InvalidParameterValueException", "trust policy"):
+        tenant.deploy("other", Role=role("theirs", "StringEquals", "aws:SourceAccount", "123456789012"))
+    with pytest.raises(ClientError, match="can't enforce a Condition"):
+        role("narrow", "ArnLike", "aws:SourceArn", "arn:aws:lambda:*:*:function:till")
+
+
+def test_a_role_that_is_created_late_reaches_every_function(tenant):
+    source = "import os\nhandler = lambda *_: os.environ.get('AWS_ENDPOINT_URL_SECRETS_MANAGER')"
+    role = f"arn:aws:iam::{account_of(tenant)}:role/late"
+    for number in range(34):
+        tenant.deploy(f"f{number:02}", code=zip_of({"index.py": source}), Role=role)
+
+    new_role(tenant, "late")
+
+    eventually(lambda: tenant.invoke("f33").result == "http://127.0.0.1:902", within=30)
+
+
+def test_no_rate_refuses_the_deletion_of_a_secret_or_a_right(own_cluster):
+    tenant = own_cluster("--workers", 1, "--partitions", 1, "--set=change_kb_per_tenant_per_s=1").new_tenant()
+    secrets, iam = tenant.connect("secretsmanager"), tenant.connect("iam")
+    new_role(tenant, "till", ("Allow", "*", "*"))
+    with pytest.raises(ClientError, match="Rate Exceeded"):
+        for number in range(100):
+            new_secret(tenant, f"s{number}", "x" * 65_000)
+
+    secrets.delete_secret(SecretId="s0")
+    iam.delete_role_policy(RoleName="till", PolicyName="own")
+    with pytest.raises(ClientError, match="Rate Exceeded"):
+        set_policy(tenant, "till")
+    iam.delete_role(RoleName="till")
+
+
+def test_a_permission_may_name_a_role_of_the_account(tenant):
+    tenant.deploy()
+    role = new_role(tenant, "till")
+
+    tenant.client.add_permission(**SAMPLE, StatementId="till", Action="lambda:InvokeFunction", Principal=role)
+
+    [statement] = json.loads(tenant.client.get_policy(**SAMPLE)["Policy"])["Statement"]
+    assert statement["Principal"] == {"AWS": role}
