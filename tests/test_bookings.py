@@ -185,3 +185,16 @@ def test_a_booking_ends_though_its_alias_has_moved_to_latest(tenant):
 def test_an_action_that_would_take_a_search_of_centuries_is_refused(tenant):
     with refused(400, "ValidationException", "2199"):
         book(registered(tenant), "far", "cron(0 0 29 2 ? 2001-4999/2,2002-4999/4,4996)", 0)
+
+
+def test_a_tenant_is_not_moved_onto_seats_that_another_has_booked(own_cluster):
+    cluster = own_cluster("--workers", 2, "--partitions", 2, "--seats", 10)
+    for partition, name in enumerate(["stays", "moves"]):
+        created = cluster.cli("tenant", "create", name, "--partition", partition, "--json")
+        scaling = registered(Tenant(cluster, json.loads(created.stdout)))
+        book(scaling, "open", "at(2097-06-01T09:00:00)", 14)
+    move = partial(cluster.cli, "partition", "take", 0, "--tenant", "moves")
+
+    assert "other accounts have booked" in move(check=False).stderr
+    book(scaling, "open", "at(2097-06-01T09:00:00)", 1)
+    move()

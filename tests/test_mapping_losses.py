@@ -6,6 +6,7 @@ import time
 
 import pytest
 import test_mappings
+from confluent_kafka import TopicPartition
 from confluent_kafka.admin import NewPartitions, NewTopic
 from harness import eventually, zip_of
 from harness.brokers import NETWORK, Topic
@@ -82,6 +83,40 @@ def test_a_latest_mapping_with_no_stored_ends_reads_all_of_a_later_partition(clu
     tenant.client.update_event_source_mapping(UUID=uuid, Enabled=True)
 
     eventually(lambda: numbers(tenant) == [0])
+
+
+def test_a_topic_that_is_made_anew_during_a_run_is_read_from_its_beginning(tenant, brokers):
+    topic = brokers.topic(partitions=1)
+    topic.send([{"n": 0}, {"n": 1, "sleep": 6}])
+    connect(tenant, topic.source, BatchSize=1)
+    eventually(lambda: numbers(tenant))
+    admin = topic.admin()
+
+    admin.delete_topics([topic.name])[topic.name].result()
+    admin.create_topics([NewTopic(topic.name, 1)])[topic.name].result()
+    topic.send([{"n": n} for n in range(2, 7)])
+
+    eventually(lambda: set(numbers(tenant)) == set(range(7)))
+
+
+def test_a_deleted_mappings_last_run_neither_undoes_a_reset_nor_overlaps_its_successor(tenant, brokers):
+    topic = brokers.topic(partitions=1)
+    topic.send([{"n": 0}, {"n": 1, "sleep": 6}])
+    began, uuid = time.monotonic(), connect(tenant, topic.source, BatchSize=1)
+    with topic.consumer() as consumer:
+        eventually(lambda: numbers(tenant))
+        eventually(lambda: consumer.committed([TopicPartition(topic.name, 0)], 30)[0].offset >= 1)
+        tenant.client.delete_event_source_mapping(UUID=uuid)
+        consumer.commit(offsets=[TopicPartition(topic.name, 0, 0)], asynchronous=False)
+    if time.monotonic() > began + 4:
+        pytest.skip("the machine is too slow to reset the group during the run")
+
+    connect(tenant, topic.source, BatchSize=1)
+
+    _, last, again, *_ = eventually(
+        lambda: len(it := runs(tenant)) >= 3 and sorted(it, key=lambda run: run["began"])
+    )
+    assert again["bodies"] == [{"n": 0}] and again["began"] >= last["ended"]
 
 
 def test_a_tombstone_passes_a_filter_and_header_bytes_are_signed(tenant, brokers):

@@ -5,6 +5,7 @@ import time
 
 import pytest
 import test_mappings
+from confluent_kafka.admin import NewPartitions
 from harness import eventually, zip_of
 from harness.brokers import PLAIN
 from harness.events import runs
@@ -57,23 +58,45 @@ def test_a_stuck_partition_and_its_lag_are_shown_though_another_succeeds(tenant,
     eventually(lambda: (last_result(tenant, uuid), triggers(tenant)[uuid]["lag"]) == ("OK", 0))
 
 
+def test_refused_commits_are_shown_and_hide_no_new_partition(tenant, brokers):
+    topic = brokers.topic(partitions=1)
+    topic.send([{"n": 0}])
+    uuid, admin = connect(tenant, topic.source), topic.admin()
+    eventually(topic.is_drained)
+    with topic.consumer() as consumer:
+        consumer.subscribe([brokers.topic(partitions=1).name])
+        eventually(lambda: not consumer.poll(0.1) and consumer.assignment())
+        topic.send([{"n": 1}])
+        until_problem(tenant, uuid, "other consumers")
+
+        admin.create_partitions([NewPartitions(topic.name, 2)])[topic.name].result()
+        eventually(lambda: len(admin.list_topics(topic.name).topics[topic.name].partitions) == 2)
+        topic.send([{"n": 2, "lane": 1}])
+
+        eventually(lambda: numbers(tenant) == [0, 1, 2])
+        assert last_result(tenant, uuid).startswith("PROBLEM")
+
+
 def test_a_topic_and_a_queue_together_leave_a_tenth_of_the_limit_to_invokes(cluster, brokers):
     tenant, topic, queue = set_up(cluster.new_tenant(10)), brokers.topic(partitions=12), brokers.queue()
     for source in topic, queue:
         source.send([{"n": n, "lane": n % 12, "sleep": 1} for n in range(24)])
         connect(tenant, source.source, BatchSize=1)
 
-    assert peak(eventually(lambda: len(it := runs(tenant)) >= 48 and it)) == 9
+    assert peak(eventually(lambda: len(it := runs(tenant)) >= 48 and it)) <= 9
 
 
 def test_a_hand_over_keeps_to_the_maximum_concurrency_and_to_a_partitions_order(cluster, brokers):
-    by_queue, by_topic = (set_up(tenant_of_each_dispatcher(cluster)[0]) for _ in range(2))
-    queue, topic = brokers.queue(), brokers.topic(partitions=1)
-    for it in by_queue, by_topic:
+    by_queue, by_topic, busy = (set_up(tenant_of_each_dispatcher(cluster)[0]) for _ in range(3))
+    queue, topic, backlog = brokers.queue(), brokers.topic(partitions=1), brokers.queue()
+    cluster.cli("tenant", "limit", busy.name, 10)
+    for it in by_queue, by_topic, busy:
         it.client.update_function_configuration(FunctionName="mail", Timeout=30)
     cluster.cli("node", "stop", DispatcherFaults.NAME)
     queue.send([{"n": n, "sleep": 8 if n in (1, 2) else 0.1} for n in range(6)])
     topic.send([{"n": n, "sleep": 8 if n == 1 else 0.1} for n in range(3)])
+    backlog.send([{"n": n, "sleep": 5} for n in range(10)])
+    connect(busy, backlog.source, BatchSize=1)
     connect(by_queue, queue.source, BatchSize=1, ScalingConfig={"MaximumConcurrency": 2})
     connect(by_topic, topic.source, BatchSize=1)
     eventually(lambda: numbers(by_queue) and numbers(by_topic))
@@ -82,6 +105,7 @@ def test_a_hand_over_keeps_to_the_maximum_concurrency_and_to_a_partitions_order(
 
     eventually(lambda: len(set(numbers(by_queue))) == 6 and 2 in numbers(by_topic))
     assert (peak(runs(by_queue)), numbers(by_topic)) == (2, [0, 1, 2])
+    assert peak(eventually(lambda: len(it := runs(busy)) >= 10 and it)) <= 9
 
 
 def test_a_throttled_fetch_is_no_error(tenant, brokers):

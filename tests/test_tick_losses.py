@@ -5,12 +5,13 @@ import threading
 import time
 
 import pytest
-from harness import eventually, refused
+from harness import Caller, at_once, eventually, refused
 from harness.clocks import restart_with_clock
 from harness.events import arn, deploy, runs, send
 from harness.relay import relay
 from harness.triggers import at, schedule, triggers
-from test_bookings import book, registered
+from test_backup import KEYS, SMALL, back_up_and_stop, follow, restoring
+from test_bookings import TARGET, book, registered
 
 pytestmark = pytest.mark.xdist_group("tick-losses")
 
@@ -150,11 +151,38 @@ def test_a_control_node_that_starts_while_two_stores_are_down_is_not_a_minute_sl
     cluster = own_cluster("--workers", 1, "--partitions", 1)
     tenant = cluster.new_tenant()
     scaling = registered(tenant)
+    scaling.deregister_scalable_target(**TARGET)
     for name in "nats-0", "nats-1":
         cluster.cli("node", "stop", name)
     for node in cluster.kill_all("control"):
         cluster.cli("node", "start", node["name"])
+        cluster.until_ready(node["name"])
     eventually(lambda: tenant.http("GET", "/2015-03-31/functions").status == 200)
+    scaling.register_scalable_target(**TARGET, MinCapacity=0, MaxCapacity=0)
 
     with refused(400, "ValidationException", "would never run"):
         book(scaling, "past", at(time.time() - 5), 0)
+
+
+def test_no_trigger_runs_a_tenant_whose_restore_was_cut_short(own_cluster, tmp_path):
+    old = own_cluster(*SMALL)
+    tenant = old.new_tenant()
+    deploy(tenant)
+    create(tenant, "recent", at(time.time()))
+
+    def keys(_):
+        other = old.new_tenant()
+        return [Caller(old, other.http("POST", KEYS).json()) for _ in range(19)]
+
+    # Keys are restored last, in order, and a hundred at a time.
+    first = min(sum(at_once(20, keys), []), key=lambda caller: caller.access_key_id)
+    arguments, new = back_up_and_stop(old, tmp_path), own_cluster(*SMALL)
+    follow(first, new)
+    with restoring(new, arguments, until=lambda: first.http("GET", KEYS).status == 200) as restore:
+        restore.kill()
+
+    ticks = new.metric("dispatcher", "lanternfish_ticks_total")
+    is_cut_short = first.http("DELETE", "/2015-03-31/functions/none").status == 503
+    assert not (ticks and is_cut_short)
+    new.cli(*arguments, check=is_cut_short)
+    eventually(lambda: new.metric("dispatcher", "lanternfish_ticks_total"))

@@ -13,4 +13,5 @@ if it became visible on its way.
 
 **Test:** `test_answers_that_take_long_over_a_slow_link_are_read_to_their_end` in `tests/test_mapping_losses.py`.
 
-**Cost:** A queue starts with one receiver, and takes 15 answers to reach 16.
+**Cost:** A queue starts with one receiver, and takes 15 answers to reach 16. At 20 Mbit/s, 64 partitions ran 36,000 records
+in 45 s and 4 partitions 90,000, since records that find no room in memory are fetched again.

@@ -9,6 +9,8 @@
 **Fix:** A dispatcher's heartbeats list the lanes that it is finishing in shards that it has given up, also while it stops. The
 next holder counts them as its own, and starts a Kafka partition only once its last offset has been committed.
 
+The same goes for each tenant's runs in its unreserved concurrency, so that a tenth is still left to invokes.
+
 **Test:** `test_a_hand_over_keeps_to_the_maximum_concurrency_and_to_a_partitions_order` in `tests/test_mapping_progress.py`.
 
-**Cost:** A field in heartbeats, from cluster version 11.
+**Cost:** Two fields in heartbeats, from cluster version 11.

@@ -78,7 +78,7 @@ def _until_listening(address):
 def self_signed(folder):
     """A certificate and its key, as a secret has them."""
     certificate, key = folder / "certificate.pem", folder / "key.pem"
-    request = "req -x509 -newkey rsa:2048 -nodes -subj /CN=kafka -addext basicConstraints=CA:FALSE -addext"
+    request = "req -x509 -newkey rsa:2048 -nodes -subj /CN=kafka -addext"
     run("openssl", *request.split(), f"subjectAltName=IP:{BROKERS}", "-out", certificate, "-keyout", key)
     return {"certificate": certificate.read_text(), "privateKey": key.read_text()}
 
@@ -356,10 +356,12 @@ class Topic:
             producer.produce(self.name, json.dumps(body), partition=body.get("lane", 0), **fields)
         assert producer.flush(60) == 0
 
+    def consumer(self):
+        return closing(Consumer({"bootstrap.servers": self.brokers, "group.id": self.group}))
+
     def is_drained(self):
         """As Kafka's own tools would see it. `None` while a leader or the coordinator is changing."""
-        consumer = Consumer({"bootstrap.servers": self.brokers, "group.id": self.group})
-        with closing(consumer), unless_leaders_change():
+        with self.consumer() as consumer, unless_leaders_change():
             committed = consumer.committed(
                 [TopicPartition(self.name, it) for it in range(self.partitions)], 30
             )

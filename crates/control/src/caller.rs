@@ -172,10 +172,10 @@ impl Caller {
         let mut metered =
             self.control.quotas.meter(catalog, (old, &mut account), uploads, self.enforcement)?;
         // The platform's own changes only carry out what has been booked.
-        if self.enforcement != Enforcement::Exempt
+        if (self.enforcement != Enforcement::Exempt || account.tenant.partition != old.tenant.partition)
             && crate::triggers::check_seats(&self.control, catalog, old, &account)?
         {
-            metered.change.guard_seats(account.home());
+            metered.change.guard_seats(account.tenant.partition);
         }
         Ok(Plan { metered, account, answer })
     }

@@ -124,6 +124,9 @@ impl Delivery for LoggedEvent<'_> {
 impl Attempt<'_> {
     async fn run(&self) -> End {
         let mirror = &self.processor.services.mirror;
+        if mirror.catalog().is_being_restored {
+            return End::Unavailable;
+        }
         // The owner checks this too, since our catalog may not yet know that the function was replaced.
         let pass = AuthContext {
             function: self.progress.redriven_to.or(self.event.function_id),

@@ -81,9 +81,8 @@ impl Claims {
         said.filter(|(it, _)| *it == shard).map(|(_, count)| *count).max().unwrap_or(0)
     }
 
-    /// The mappings' lanes that other dispatchers are finishing.
-    pub fn lanes_elsewhere(&self) -> impl Iterator<Item = &(model::MappingLane, u32)> {
-        self.heartbeats().filter(|it| it.name != self.me).flat_map(|it| &it.finishing_lanes)
+    pub fn others(&self) -> impl Iterator<Item = &Heartbeat> {
+        self.heartbeats().filter(|it| it.name != self.me)
     }
 
     pub fn heard(&mut self, heartbeat: Heartbeat, now: Instant) {
@@ -192,8 +191,7 @@ mod tests {
                             .collect(),
                         connectivity: self.connectivity[speaker],
                         standing_by: claims.is_standing_by(),
-                        whole_replicas: Vec::new(),
-                        finishing_lanes: Vec::new(),
+                        ..Heartbeat::default()
                     };
                     for &hearer in running {
                         self.dispatchers[hearer].heard(heartbeat.clone(), self.now);

@@ -101,8 +101,7 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
             name: services.config.node.name.clone(),
             shards: shards.map(|&shard| (shard, None)).collect(),
             standing_by: true,
-            finishing_lanes: finishing_lanes(&processors),
-            ..Heartbeat::default()
+            ..finishing(&processors)
         });
         ticks.tick().await;
     }
@@ -122,7 +121,9 @@ fn follow_claims(
         if holds || follows {
             let processor =
                 processors.entry(shard).or_insert_with(|| ShardProcessor::open(shard, services.clone()));
-            processor.pollers.set_lanes_elsewhere(claims.lanes_elsewhere());
+            processor.pollers.set_lanes_elsewhere(claims.others().flat_map(|it| &it.finishing_lanes));
+            let runs = claims.others().flat_map(|it| &it.finishing_runs).copied();
+            processor.shared_runs().set_elsewhere(runs.filter(|(tenant, _)| Shard::of(*tenant) == shard));
         }
         match processors.get(&shard) {
             Some(processor) if holds => processor.hold_until(now + claims::LAPSE),
@@ -133,8 +134,14 @@ fn follow_claims(
     }
 }
 
-fn finishing_lanes(processors: &BTreeMap<Shard, Rc<ShardProcessor>>) -> Vec<(model::MappingLane, u32)> {
-    processors.values().flat_map(|processor| processor.pollers.finishing_lanes()).collect()
+/// The part of a heartbeat that says what is still running in the shards that have been given up.
+fn finishing(processors: &BTreeMap<Shard, Rc<ShardProcessor>>) -> Heartbeat {
+    let given_up = || processors.values().filter(|processor| !processor.is_working());
+    Heartbeat {
+        finishing_lanes: given_up().flat_map(|processor| processor.pollers.lanes()).collect(),
+        finishing_runs: given_up().flat_map(|processor| processor.shared_runs().counts()).collect(),
+        ..Heartbeat::default()
+    }
 }
 
 fn announce(claims: &mut Claims, processors: &BTreeMap<Shard, Rc<ShardProcessor>>, services: &Services) {
@@ -155,7 +162,7 @@ fn announce(claims: &mut Claims, processors: &BTreeMap<Shard, Rc<ShardProcessor>
         connectivity: connectivity::measure(&services.invoker, services.reaches_etcd.get()),
         standing_by: claims.is_standing_by(),
         whole_replicas: whole.collect(),
-        finishing_lanes: finishing_lanes(processors),
+        ..finishing(processors)
     };
     if !services.bus.announce(&heartbeat) {
         claims.lapse();

@@ -72,6 +72,10 @@ impl ShardProcessor {
         processor
     }
 
+    pub fn shared_runs(&self) -> event_source::SharedRuns {
+        self.schedule.borrow().shared_runs.clone()
+    }
+
     pub fn is_follower(&self) -> bool {
         !self.taken.initialized()
     }

@@ -117,7 +117,8 @@ impl Ticker {
         drop(guard);
         let (mut timetable, catalog) = (self.timetable.clone().lock_owned().await, mirror.catalog());
         let take = move || {
-            let timetable = timetable.as_mut()?;
+            // A restore writes an account in parts, so its functions may still lack their secrets.
+            let timetable = timetable.as_mut().filter(|_| !catalog.is_being_restored)?;
             timetable.follow(catalog, |tenant| Shard::of(tenant) == shard);
             may_tick.then(|| timetable.take_due(now))
         };

@@ -45,6 +45,9 @@ pub struct Heartbeat {
     /// How many of each lane it is still running, in the shards that it has given up.
     #[serde(default, with = "Since::<11>")]
     pub finishing_lanes: Vec<(model::MappingLane, u32)>,
+    /// The same for each tenant's runs in its unreserved concurrency.
+    #[serde(default, with = "Since::<11>")]
+    pub finishing_runs: Vec<(TenantId, u32)>,
 }
 
 /// How many events a shard holds.

@@ -1,6 +1,7 @@
 //! One count of the runs that a tenant's events and mappings have in its unreserved concurrency.
 
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -25,6 +26,26 @@ impl SharedRuns {
     pub fn of(&self, tenant: TenantId) -> Arc<TenantRuns> {
         lock(&self.0).entry(tenant).or_default().clone()
     }
+
+    /// This dispatcher's, by tenant.
+    pub fn counts(&self) -> Vec<(TenantId, u32)> {
+        let count = |(tenant, runs): (&TenantId, &Arc<TenantRuns>)| {
+            (*tenant, lock(&runs.counts).iter().map(|it| it.runs).sum())
+        };
+        lock(&self.0).iter().map(count).filter(|(_, runs)| *runs > 0).collect()
+    }
+
+    /// The runs that the shard's earlier holders are finishing.
+    pub fn set_elsewhere(&self, counts: impl Iterator<Item = (TenantId, u32)>) {
+        let (mut tenants, mut sums) = (lock(&self.0), HashMap::new());
+        for (tenant, count) in counts {
+            tenants.entry(tenant).or_default();
+            *sums.entry(tenant).or_default() += count;
+        }
+        for (tenant, runs) in &*tenants {
+            runs.elsewhere.store(sums.get(tenant).copied().unwrap_or(0), Ordering::Relaxed);
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -37,6 +58,7 @@ pub enum SourceKind {
 pub struct TenantRuns {
     /// By [`SourceKind`].
     counts: Mutex<[Count; 2]>,
+    elsewhere: AtomicU32,
     ended: Notify,
     queue: tokio::sync::Mutex<()>,
 }
@@ -57,7 +79,9 @@ impl TenantRuns {
         let (other, own) = (counts[1 - kind as usize], &mut counts[kind as usize]);
         let kept = if other.refused_at.is_some_and(|at| now < at + DEMAND_LASTS) { limit / 2 } else { 0 };
         // A limit that can't be halved lets one of each kind try, and placement decides between them.
-        if own.runs + other.runs.max(kept) >= limit && (own.runs > 0 || limit > 1) {
+        if own.runs + other.runs.max(kept) + self.elsewhere.load(Ordering::Relaxed) >= limit
+            && (own.runs > 0 || limit > 1)
+        {
             own.refused_at = Some(now);
             return None;
         }

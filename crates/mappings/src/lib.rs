@@ -19,6 +19,7 @@ mod sqs;
 mod status;
 mod supervisor;
 mod tuning;
+mod verifier;
 
 pub use access::check_access;
 pub use filter::Filters;

@@ -10,7 +10,9 @@ use catalog::Mirror;
 use event_source::{Delivery, Run, RunPermit, SourceKind, deliver};
 use init::EgressPolicy;
 use invoker::Invoker;
-use model::{AuthContext, Catalog, Invocation, InvokeError, MappingLane, Qualifier, RequestId, TenantId};
+use model::{
+    AuthContext, Catalog, Invocation, InvokeError, MappingLane, MappingSource, Qualifier, RequestId, TenantId,
+};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -48,7 +50,7 @@ pub struct Poller {
     pub grants: Grants,
     /// A permit for each byte of the long answers that are being read.
     pub transfers: Semaphore,
-    key: String,
+    lanes_name: String,
     spec: RefCell<Rc<Spec>>,
     access: RefCell<Rc<Spec>>,
     confirmed_at: Cell<Option<Instant>>,
@@ -69,6 +71,17 @@ impl Poller {
         let (grants, confirmed_at, held_bytes, abort) = Default::default();
         let switched_off = CancellationToken::new();
         let (stop, transfers) = (switched_off.child_token(), Semaphore::new(KAFKA_TRANSFER_BYTES));
+        let lanes_name = match &spec.mapping.source {
+            MappingSource::Sqs(_) => key,
+            // A mapping that is made again with the same group goes on from the same offsets.
+            MappingSource::Kafka(it) => {
+                format!(
+                    "{}/{:x}",
+                    spec.target.tenant,
+                    crc32c::crc32c(format!("{}/{}", it.name, it.group).as_bytes())
+                )
+            }
+        };
         let (access, spec) = (spec.clone().into(), spec.into());
         Self {
             links,
@@ -76,7 +89,7 @@ impl Poller {
             status,
             grants,
             transfers,
-            key,
+            lanes_name,
             spec,
             access,
             confirmed_at,
@@ -147,7 +160,7 @@ impl Poller {
     }
 
     pub fn try_take_lane(&self, partition: i32, limit: u32) -> Option<LanePermit> {
-        self.links.shared.lanes.try_take(MappingLane { mapping: self.key.clone(), partition }, limit)
+        self.links.shared.lanes.try_take(MappingLane { mapping: self.lanes_name.clone(), partition }, limit)
     }
 
     pub fn pending<T>(&self) -> Pending<T> {

@@ -108,12 +108,12 @@ impl Pollers {
         self.0.is_busy.load(Ordering::Relaxed)
     }
 
-    /// The lanes that are still taken though the shard has been given up. Its next holder must hear of them.
-    pub fn finishing_lanes(&self) -> Vec<(MappingLane, u32)> {
-        if self.0.is_working() { Vec::new() } else { self.0.lanes.here() }
+    /// The lanes that are taken. The shard's next holder must hear of them.
+    pub fn lanes(&self) -> Vec<(MappingLane, u32)> {
+        self.0.lanes.here()
     }
 
-    /// Takes in the other dispatchers' [`finishing_lanes`](Self::finishing_lanes).
+    /// Takes in the [`lanes`](Self::lanes) that other dispatchers are finishing.
     pub fn set_lanes_elsewhere<'a>(&self, lanes: impl Iterator<Item = &'a (MappingLane, u32)>) {
         self.0.lanes.set_elsewhere(lanes);
     }
@@ -158,6 +158,8 @@ impl Supervisor {
     async fn run(mut self, is_ours: impl Fn(TenantId) -> bool) {
         while !self.shared.is_dropped.load(Ordering::Relaxed) || !self.pollers.is_empty() {
             let (catalog, followed) = (self.mirror.catalog(), self.followed.borrow().clone());
+            // A restore writes an account in parts, so its functions may still lack their secrets.
+            let catalog = if catalog.is_being_restored { followed.clone() } else { catalog };
             if catalog.revision != followed.revision {
                 for (id, account) in catalog.accounts.iter().filter(|(id, _)| is_ours(**id)) {
                     if followed.accounts.get(id).is_none_or(|old| !Arc::ptr_eq(old, account)) {

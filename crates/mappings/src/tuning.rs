@@ -74,6 +74,8 @@ pub const KAFKA_TRANSFER_BYTES: usize = 8 << 20;
 pub const KAFKA_LONG_ANSWER_BYTES: usize = 64 << 10;
 /// How long after its window a batch still takes along records that have already arrived.
 pub const KAFKA_WINDOW_OVERRUN: Duration = Duration::from_millis(500);
+/// A lane that has not fetched for this long checks that its topic has not been made anew meanwhile.
+pub const KAFKA_VERIFY_AFTER: Duration = Duration::from_secs(1);
 pub const KAFKA_MAX_THROTTLE: Duration = Duration::from_secs(300);
 /// How many of the brokers that a cluster names are remembered, to be asked who leads a partition.
 pub const KAFKA_MAX_BROKERS: usize = 16;

@@ -78,7 +78,7 @@ pub type Offsets = BTreeMap<i32, i64>;
 /// One of a topic's partitions, or with 0 any one of the runs that a queue may have at once.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct MappingLane {
-    /// Its key in [`crate::Resources`].
+    /// Names the mapping, or its consumer group.
     pub mapping: String,
     pub partition: i32,
 }

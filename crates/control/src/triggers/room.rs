@@ -38,16 +38,20 @@ pub fn check_room(
     })
 }
 
-/// For every change that a tenant makes. Fails if it provisions seats that another tenant has booked. Says whether it takes
-/// seats, and so must not race with another change that does.
+/// For every change that a tenant makes, and for its moves. Fails if that takes seats which another tenant has booked. Says whether
+/// it takes seats, and so must not race with another change that does.
 pub fn check_seats(control: &Control, catalog: &Catalog, old: &Account, new: &Account) -> Result<bool> {
     let (before, after) = (old.without_parts_shared_with(new), new.without_parts_shared_with(old));
     let sum = |it: &Account| -> u64 {
         it.functions.values().flat_map(|it| it.provisioned.values()).map(|it| u64::from(it.sandboxes)).sum()
     };
     let provisions_more = sum(&after) > sum(&before);
+    // A tenant can always leave a partition that has no hosts left.
+    let brings_demand = new.tenant.partition != old.tenant.partition
+        && (sum(new) > 0 || new.resources::<Booking>().next().is_some())
+        && capacity(control, catalog, old) > 0;
     // A booking has been through `check_room`.
-    if after.resources::<Booking>().next().is_some() || !provisions_more {
+    if !brings_demand && (after.resources::<Booking>().next().is_some() || !provisions_more) {
         let books = |(_, it): (_, &Booking)| it.forecast.iter().any(|(_, level)| *level > 0);
         return Ok(provisions_more || after.resources().any(books));
     }
@@ -70,7 +74,7 @@ pub fn check_seats(control: &Control, catalog: &Catalog, old: &Account, new: &Ac
         .max()
     {
         Some(excess @ 1..) => Err(Error::invalid(format!(
-            "That is {excess} more than the cluster has room for, beside what other accounts have booked. Ask the operator to add workers."
+            "That would provision {excess} more sandboxes than the partition has room for, beside what other accounts have booked. Ask the operator to add workers."
         ))),
         _ => Ok(true),
     }
@@ -78,12 +82,14 @@ pub fn check_seats(control: &Control, catalog: &Catalog, old: &Account, new: &Ac
 
 fn neighbours<'a>(catalog: &'a Catalog, account: &Account) -> impl Iterator<Item = &'a Account> {
     let accounts = catalog.accounts.values().map(AsRef::as_ref);
-    accounts.filter(|it: &&Account| it.home() == account.home() && it.tenant.id != account.tenant.id)
+    accounts.filter(|it: &&Account| {
+        it.tenant.partition == account.tenant.partition && it.tenant.id != account.tenant.id
+    })
 }
 
 /// The seats of the account's partition that may be provisioned.
 fn capacity(control: &Control, catalog: &Catalog, account: &Account) -> u64 {
-    let seats = control.seats.of(catalog.cell(account.home()).cell.roster.iter().copied());
+    let seats = control.seats.of(catalog.cell(account.tenant.partition).cell.roster.iter().copied());
     seats * lease::tuning::MAX_PROVISIONED_PERCENT / 100
 }
 

@@ -13,7 +13,7 @@ use super::sasl;
 use crate::access::Credentials;
 use crate::dial::{Address, Stream, dial, within};
 use crate::poller::Poller;
-use crate::tuning::{KAFKA_FETCH_BYTES, KAFKA_LONG_ANSWER_BYTES, KAFKA_TRANSFER_BYTES, MAX_ANSWER_BYTES};
+use crate::tuning::{KAFKA_LONG_ANSWER_BYTES, KAFKA_TRANSFER_BYTES, MAX_ANSWER_BYTES};
 
 /// A name, a key and a version.
 pub struct Api(pub &'static str, pub i16, pub i16);
@@ -174,14 +174,13 @@ impl Connection {
         &mut self,
         partition: Partition<'_>,
         offset: i64,
-        wait: Duration,
+        (wait, max_bytes): (Duration, i32),
         take: impl FnOnce(Fetched) -> Result<()>,
     ) -> Result<()> {
         let (min_bytes, no_session, no_forgotten_topics) = (1, 0, 0);
-        let request =
-            Writer::default().i32(NONE).i32(wait.as_millis() as i32).i32(min_bytes).i32(KAFKA_FETCH_BYTES);
+        let request = Writer::default().i32(NONE).i32(wait.as_millis() as i32).i32(min_bytes).i32(max_bytes);
         let request = request.i8(READ_COMMITTED).i32(no_session).i32(NONE);
-        let request = partition.write_to(request).i64(offset).i64(NONE.into()).i32(KAFKA_FETCH_BYTES);
+        let request = partition.write_to(request).i64(offset).i64(NONE.into()).i32(max_bytes);
         let request = request.i32(no_forgotten_topics);
         self.call(FETCH, request, |answer| take(answers::fetched(answer)?)).await
     }

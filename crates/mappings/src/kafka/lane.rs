@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use event_source::Delivery;
 use model::{Answer, InvokeError};
 use serde::Deserialize;
@@ -15,12 +15,16 @@ use super::answers::{Fetched, Position, Throttled};
 use super::codec::Refusal;
 use super::connection::{Connection, EARLIEST, NONE, Partition};
 use super::event::RecordFormat;
+use super::fingerprint::Fingerprint;
 use super::records::{self, Record};
 use crate::Filters;
 use crate::batch::{self, Pending};
 use crate::poller::Backoff;
 use crate::status::Part;
-use crate::tuning::{KAFKA_FETCH_WAIT, KAFKA_MAX_THROTTLE, KAFKA_WINDOW_OVERRUN, MAX_READ_TIME, MIN_BACKOFF};
+use crate::tuning::{
+    KAFKA_FETCH_BYTES, KAFKA_FETCH_WAIT, KAFKA_MAX_THROTTLE, KAFKA_VERIFY_AFTER, KAFKA_WINDOW_OVERRUN,
+    MAX_READ_TIME, MIN_BACKOFF,
+};
 
 struct Lane {
     topic: Rc<Topic>,
@@ -42,6 +46,9 @@ struct Lane {
     /// The first offset of a batch that has to run again.
     failed: Option<i64>,
     throttled_until: Instant,
+    last_read: Option<Fingerprint>,
+    /// When the present connection last showed that the partition is the log which that is from.
+    verified_at: Option<Instant>,
 }
 
 pub async fn run(topic: Rc<Topic>, partition: i32, committed: Option<Position>) {
@@ -64,6 +71,8 @@ pub async fn run(topic: Rc<Topic>, partition: i32, committed: Option<Position>) 
         filters: poller.spec().filters.clone(),
         failed: None,
         throttled_until: Instant::now(),
+        last_read: None,
+        verified_at: None,
     };
     let (mut fetch_backoff, mut run_backoff) = (Backoff::default(), Backoff::default());
     while let Some(gathered) = poller.unless_stopped(lane.gather()).await {
@@ -137,16 +146,37 @@ impl Lane {
         Ok(())
     }
 
-    /// The lane moves past what it has read only once its filters are known to have been current.
     async fn fetch(&mut self, wait: Duration) -> Result<()> {
         let topic = self.topic.clone();
         let (mut leader, leader_epoch) = self.connect().await?;
         let partition = Partition { topic: &topic.spec.name, index: self.partition, leader_epoch };
+        if let Err(error) = self.read(&mut leader, partition, wait).await {
+            let Throttled(time) = error.downcast()?;
+            self.throttled_until = Instant::now() + time.min(KAFKA_MAX_THROTTLE);
+            // Verifying again after each wait could use up all of the quota.
+            self.verified_at = self.verified_at.and(Some(self.throttled_until));
+        }
+        topic.poller.status.succeeded(Part::Read(self.partition));
+        self.leader = Some((leader, leader_epoch));
+        Ok(())
+    }
+
+    /// The lane moves past what it has read only once its filters are known to have been current.
+    async fn read(
+        &mut self,
+        leader: &mut Connection,
+        partition: Partition<'_>,
+        wait: Duration,
+    ) -> Result<()> {
+        let topic = self.topic.clone();
         let offset = match self.next {
-            Some(next) => self.validate(&mut leader, partition, next).await?,
-            None => oldest(&mut leader, partition).await?,
+            Some(next) => self.validate(leader, partition, next).await?,
+            None => oldest(leader, partition).await?,
         };
-        (self.next, self.leader_epoch) = (Some(offset), self.leader_epoch.max(leader_epoch));
+        (self.next, self.leader_epoch) = (Some(offset), partition.leader_epoch);
+        if !self.is_same_log(leader, partition, offset).await? {
+            return self.start_over(leader, partition, offset).await;
+        }
         self.note();
         let mut next = offset;
         let take = |fetched: Fetched| {
@@ -164,26 +194,48 @@ impl Lane {
                 })
             })
         };
-        let fetched = leader.fetch(partition, offset, wait, take).await;
+        let fetched = leader.fetch(partition, offset, (wait, KAFKA_FETCH_BYTES), take).await;
         if next > offset && topic.poller.current_spec().await.is_some() && !self.follow_filters() {
             self.next = Some(next);
         }
-        if let Err(error) = fetched {
-            if error.downcast_ref() == Some(&Refusal::OFFSET_OUT_OF_RANGE) {
-                ensure!(self.pending.is_empty(), "{} no longer has offset {offset}", self.name);
-                let oldest = oldest(&mut leader, partition).await?;
-                (self.next, self.leader_epoch) = (Some(oldest), leader_epoch);
-                return Err(anyhow!(
-                    "{} no longer has offset {offset}, so it is read from {oldest}",
-                    self.name
-                ));
-            }
-            let Throttled(time) = error.downcast()?;
-            self.throttled_until = Instant::now() + time.min(KAFKA_MAX_THROTTLE);
+        if fetched.as_ref().is_err_and(|error| error.downcast_ref() == Some(&Refusal::OFFSET_OUT_OF_RANGE)) {
+            return self.start_over(leader, partition, offset).await;
         }
-        topic.poller.status.succeeded(Part::Read(self.partition));
-        self.leader = Some((leader, leader_epoch));
-        Ok(())
+        self.verified_at = Some(Instant::now());
+        fetched
+    }
+
+    /// Reads the last record again, if the lane may have missed a replacement of the log.
+    async fn is_same_log(
+        &mut self,
+        leader: &mut Connection,
+        partition: Partition<'_>,
+        next: i64,
+    ) -> Result<bool> {
+        self.verified_at.take_if(|at| at.elapsed() > KAFKA_VERIFY_AFTER);
+        if self.verified_at.is_none() && next > 0 {
+            let found =
+                Fingerprint::at(leader, partition, self.last_read.map_or(next - 1, |it| it.offset)).await?;
+            if found.is_some_and(|found| *self.last_read.get_or_insert(found) != found) {
+                return Ok(false);
+            }
+        }
+        self.verified_at = Some(Instant::now());
+        Ok(true)
+    }
+
+    /// Always fails, so that the tenant is told.
+    async fn start_over(
+        &mut self,
+        leader: &mut Connection,
+        partition: Partition<'_>,
+        offset: i64,
+    ) -> Result<()> {
+        let cause = format!("{} no longer has offset {offset} as it was", self.name);
+        ensure!(self.pending.is_empty(), cause);
+        let oldest = oldest(leader, partition).await?;
+        (self.next, self.last_read) = (Some(oldest), None);
+        bail!("{cause}, so it is read from {oldest}")
     }
 
     /// To the latest leader that has been heard of, with its epoch.
@@ -197,15 +249,22 @@ impl Lane {
             },
         };
         let connection = cluster.connect(&leader.address).await.inspect_err(|_| cluster.prefer_another())?;
+        self.verified_at = None;
         Ok((connection, leader.epoch))
     }
 
     /// Detects truncation (KIP-320). After an unclean election the leader may have written before `next`, and the lane goes back there.
-    async fn validate(&self, leader: &mut Connection, partition: Partition<'_>, next: i64) -> Result<i64> {
+    async fn validate(
+        &mut self,
+        leader: &mut Connection,
+        partition: Partition<'_>,
+        next: i64,
+    ) -> Result<i64> {
         if !(0..partition.leader_epoch).contains(&self.leader_epoch) {
             return Ok(next);
         }
         let end = leader.epoch_end(partition, self.leader_epoch).await?.unwrap_or(next);
+        self.last_read.take_if(|it| it.offset >= end);
         // The records that were read before run first.
         ensure!(
             end >= next || self.pending.is_empty(),
@@ -217,6 +276,7 @@ impl Lane {
 
     /// Says whether there is room for another record.
     fn push(&mut self, record: &Record) -> Result<bool> {
+        self.last_read = Some(Fingerprint::of(record));
         if self.filters.pass_record(record.value) {
             let json = self.format.json(record)?;
             self.pending.push(record.offset, &json);

@@ -8,6 +8,7 @@ mod cluster;
 pub mod codec;
 mod connection;
 pub mod event;
+mod fingerprint;
 mod lane;
 pub mod records;
 mod sasl;
@@ -46,6 +47,7 @@ struct Progress {
     /// Every record before this has succeeded, or was filtered out.
     done: Option<Position>,
     committed: Option<Position>,
+    must_recommit: bool,
     end: i64,
     end_seen_at: Option<Instant>,
     has_lane: bool,
@@ -93,21 +95,25 @@ impl Topic {
         loop {
             let is_over = self.is_over();
             coordinator.follow_credentials().await?;
-            self.commit(&mut coordinator).await?;
-            if is_over {
-                return Ok(());
-            }
             if self.poller.is_running() {
                 if Instant::now() >= refresh_at {
                     // Kafka forgets an offset that has not been committed for a week, if its group has no members.
-                    self.partitions.borrow_mut().values_mut().for_each(|progress| progress.committed = None);
+                    self.partitions
+                        .borrow_mut()
+                        .values_mut()
+                        .for_each(|progress| progress.must_recommit = true);
                     all = partitions_of(&self.cluster.metadata(&mut coordinator).await?)?;
                     refresh_at = Instant::now() + REFRESH_INTERVAL;
                 }
                 self.start_lanes(&mut coordinator, &all).await?;
-                self.poller.status.succeeded(Part::Broker);
-                *backoff = Backoff::default();
             }
+            // Last, so that partitions are found while commits are refused.
+            self.commit(&mut coordinator).await?;
+            if is_over {
+                return Ok(());
+            }
+            self.poller.status.succeeded(Part::Broker);
+            *backoff = Backoff::default();
             sleep(KAFKA_COMMIT_INTERVAL).await;
         }
     }
@@ -181,21 +187,26 @@ impl Topic {
     }
 
     async fn commit(&self, coordinator: &mut Connection) -> Result<()> {
-        let uncommitted =
-            |(index, it): (&i32, &Progress)| Some((*index, it.done.filter(|_| it.done != it.committed)?));
+        let uncommitted = |(index, it): (&i32, &Progress)| {
+            Some((*index, it.done.filter(|_| it.must_recommit || it.done != it.committed)?))
+        };
         let noted: Vec<_> = self.partitions.borrow().iter().filter_map(uncommitted).collect();
         let mut offsets = noted.clone();
         if !offsets.is_empty() && !self.poller.is_running() {
-            // The shard's next holder may be further on by now.
+            // The shard's next holder may be further on by now, or the tenant may have set the group back.
             let indexes: Vec<_> = offsets.iter().map(|(index, _)| *index).collect();
             let theirs = BTreeMap::from_iter(coordinator.committed(&self.spec, &indexes).await?);
-            offsets.retain(|(index, ours)| theirs.get(index).is_none_or(|it| it.offset < ours.offset));
+            let last = |index: &i32| self.partitions.borrow()[index].committed.map_or(0, |it| it.offset);
+            offsets.retain(|(index, ours)| {
+                theirs.get(index).is_none_or(|it| (last(index)..ours.offset).contains(&it.offset))
+            });
         }
         if !offsets.is_empty() {
             coordinator.commit(&self.spec, &offsets).await?;
         }
         for (index, offset) in noted {
-            self.partitions.borrow_mut().entry(index).or_default().committed = Some(offset);
+            let mut partitions = self.partitions.borrow_mut();
+            partitions.entry(index).and_modify(|it| (it.committed, it.must_recommit) = (Some(offset), false));
         }
         for progress in self.partitions.borrow_mut().values_mut() {
             progress.permit.take_if(|_| !progress.has_lane && progress.done == progress.committed);
