@@ -10,6 +10,7 @@ const CAUSES = {
   RecursiveLoop: "Its destinations loop",
   Interrupted: "Interrupted too often",
   InitTimedOut: "Its function never finished initializing",
+  DestinationDenied: "It succeeded, but its role may not invoke its destination",
   DestinationFull: "It succeeded, but its destination's queue was full",
 };
 

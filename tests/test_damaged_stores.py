@@ -4,11 +4,12 @@ import fcntl
 import os
 import shutil
 import struct
+from uuid import UUID
 
 import pytest
 from harness import eventually, run
 from harness.events import dead_letters, deploy, send
-from harness.stores import STORES, Scene, blocks, flip, messages, overwrite
+from harness.stores import STORES, Scene, blocks, flip, messages
 
 
 @pytest.fixture
@@ -23,6 +24,12 @@ def find(scene, store, marker):
     return next(places, None)
 
 
+def send_marked(scene):
+    """Sends an event whose payload covers the 500th byte of its message. Gives its ID, which is not sealed."""
+    scene.sent.add(event := send(scene.tenant, {"pad": "x" * 1000}))
+    return UUID(event).bytes
+
+
 def damage_while_stopped(scene, store, damage):
     """After a clean stop a server trusts its index, and so does not look at its messages."""
     scene.cluster.cli("node", "stop", store)
@@ -35,22 +42,23 @@ def damage_while_stopped(scene, store, damage):
 def test_a_repaired_log_outlasts_a_restart_of_every_store(scene):
     deploy(scene.tenant, "broken")
     scene.tenant.client.put_function_event_invoke_config(FunctionName="broken", MaximumRetryAttempts=0)
-    dead = {send(scene.tenant, {"fail": f"letter-{n}", "pad": "x" * 1000}, "broken") for n in range(3)}
+    dead = [send(scene.tenant, {"fail": True, "pad": "x" * 1000}, "broken") for _ in range(3)]
+    first = UUID(dead[0]).bytes
     eventually(lambda: len(dead_letters(scene.tenant)) == 3)
 
     def flip_payload(store):
-        file, offset = find(scene, store, b"letter-0")
+        file, offset = find(scene, store, first)
         flip(file, offset + 500, 0)
 
     for store in STORES:
-        eventually(lambda: find(scene, store, b"letter-0"))
+        eventually(lambda: find(scene, store, first))
         damage_while_stopped(scene, store, flip_payload)
     scene.send()
     scene.kill(*STORES, "dispatcher-0", "dispatcher-1")
     scene.start(*STORES, "dispatcher-0")
 
     scene.release()
-    assert {letter["id"] for letter in dead_letters(scene.tenant)} == dead
+    assert {letter["id"] for letter in dead_letters(scene.tenant)} == set(dead)
 
 
 def test_stores_with_a_damaged_sequence_number_give_back_what_they_confirm(scene):
@@ -69,17 +77,17 @@ def test_stores_with_a_damaged_sequence_number_give_back_what_they_confirm(scene
 
 
 def test_damage_under_a_running_store_is_repaired(scene):
-    scene.send(1, marker="first", pad="x" * 1000)
+    first = send_marked(scene)
     scene.send()
     damages = [
-        lambda file, offset: overwrite(file, offset, file.read_bytes()[offset:].replace(b"first", b"firsu")),
+        lambda file, offset: flip(file, offset + 500, 0),
         lambda file, offset: os.truncate(file, offset),
         lambda file, offset: file.unlink(),
     ]
 
     for store, damage in zip(STORES, damages, strict=True):
-        damage(*eventually(lambda: find(scene, store, b"first")))
-        eventually(lambda: find(scene, store, b"first"))
+        damage(*eventually(lambda: find(scene, store, first)))
+        eventually(lambda: find(scene, store, first))
         scene.until_copies(3)
     scene.kill(*STORES, "dispatcher-0", "dispatcher-1")
     scene.start(*STORES, "dispatcher-0")
@@ -88,14 +96,13 @@ def test_damage_under_a_running_store_is_repaired(scene):
 
 
 def test_damage_to_different_messages_on_every_store_at_once_loses_nothing(scene):
-    for store in STORES:
-        scene.send(1, marker=f"for-{store}", pad="x" * 1000)
+    markers = {store: send_marked(scene) for store in STORES}
     scene.send()
-    eventually(lambda: all(find(scene, one, f"for-{other}".encode()) for one in STORES for other in STORES))
+    eventually(lambda: all(find(scene, one, markers[other]) for one in STORES for other in STORES))
 
     with scene.down(*STORES, "dispatcher-0", "dispatcher-1"):
         for store in STORES:
-            file, offset = find(scene, store, f"for-{store}".encode())
+            file, offset = find(scene, store, markers[store])
             flip(file, offset + 500, 0)
 
     scene.release()
@@ -118,16 +125,16 @@ def test_damage_beneath_the_page_cache_is_repaired(scene, tmp_path):
     run("mkfs.ext4", "-q", image, "64m")
     scene.replace_disk(store, lambda disk: run("mount", "-o", "loop", image, disk))
     try:
-        scene.send(1, marker="first", pad="x" * 1000)
+        first = send_marked(scene)
 
         def flipped_byte():
-            file, offset = eventually(lambda: find(scene, store, b"first"))
-            return place_on_disk(file, offset + 500)
+            file, offset = eventually(lambda: find(scene, store, first))
+            return place_on_disk(file, file.read_bytes().index(b"mail", offset))
 
         flip(image, flipped_byte(), 0)
 
         with image.open("rb") as disk:
-            eventually(lambda: os.pread(disk.fileno(), 1, flipped_byte()) == b"x")
+            eventually(lambda: os.pread(disk.fileno(), 1, flipped_byte()) == b"m")
     finally:
         run("umount", "--lazy", scene.disk(store))
         image.unlink()

@@ -108,6 +108,24 @@ def test_a_hand_over_keeps_to_the_maximum_concurrency_and_to_a_partitions_order(
     assert peak(eventually(lambda: len(it := runs(busy)) >= 10 and it)) <= 9
 
 
+def test_the_runs_of_a_killed_dispatcher_count_against_the_maximum_concurrency(cluster, brokers):
+    tenant, queue, faults = (
+        set_up(tenant_of_each_dispatcher(cluster)[0]),
+        brokers.queue(),
+        DispatcherFaults(cluster),
+    )
+    tenant.client.update_function_configuration(FunctionName="mail", Timeout=900)
+    faults.until_working()
+    queue.send([{"n": n, "sleep": 8 if n in (1, 2) else 0.1} for n in range(6)])
+    connect(tenant, queue.source, BatchSize=1, ScalingConfig={"MaximumConcurrency": 2})
+    eventually(lambda: numbers(tenant))
+
+    with faults.killed():
+        eventually(lambda: len(set(numbers(tenant))) == 6)
+
+    assert peak(runs(tenant)) <= 2
+
+
 def test_a_throttled_fetch_is_no_error(tenant, brokers):
     def set_quota(*change):
         flags = f"--bootstrap-server {PLAIN} --alter --entity-type clients --entity-name lanternfish".split()

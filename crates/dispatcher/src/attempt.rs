@@ -6,8 +6,8 @@ use std::time::Duration;
 use event_log::{BacklogLimits, Failure, Progress, Record, Slot, Written};
 use event_source::{Delivery, Run, deliver};
 use model::{
-    Answer, AuthContext, Cause, Event, EventPolicy, EventTerms, FunctionId, Invocation, InvokeError,
-    PartitionId, Qualifier, Target,
+    Answer, AuthContext, Cause, Event, EventTerms, FunctionId, Invocation, InvokeError, PartitionId,
+    ProtocolVersion, Qualifier, Target,
 };
 use tokio::time::{sleep, timeout};
 
@@ -30,6 +30,7 @@ const STORE_RETRY: Duration = Duration::from_secs(1);
 const UNCONFIRMED_POLL: Duration = Duration::from_millis(250);
 /// A dead letter that took over twice its weight would look like garbage, and be compacted for ever.
 const ERROR_BYTES: usize = 512;
+const DESTINATION_RIGHTS_FROM: ProtocolVersion = ProtocolVersion(11);
 
 pub async fn attempt(processor: &ShardProcessor, slot: Slot) -> End {
     let Some(progress) = processor.ledger.borrow().waiting(slot).map(|event| event.progress.clone()) else {
@@ -107,10 +108,11 @@ impl Delivery for LoggedEvent<'_> {
 
     async fn settle(self, answer: Answer) -> End {
         let Self { attempt, terms, pass, .. } = self;
-        let policy = timeout(OWNER_TIMEOUT, attempt.policy_after(&answer, terms.partition, pass)).await;
-        // Without one the function is gone, the tenant suspended, or the partition down.
-        let policy = policy.ok().flatten().unwrap_or(terms.policy);
-        attempt.settle(&answer, &Terms { policy, ..terms }).await
+        let later = timeout(OWNER_TIMEOUT, attempt.terms_after(&answer, terms.partition, pass)).await;
+        // Without those the function is gone, the tenant suspended, or the partition down.
+        let (policy, role) =
+            later.ok().flatten().map_or((terms.policy, terms.role), |it| (it.policy, it.role));
+        attempt.settle(&answer, &Terms { policy, role, ..terms }).await
     }
 
     async fn release(self, error: InvokeError) -> End {
@@ -177,18 +179,18 @@ impl Attempt<'_> {
     }
 
     /// The policy may have changed during the run, and so may the version that an alias leads to.
-    async fn policy_after(
+    async fn terms_after(
         &self,
         answer: &Answer,
         partition: PartitionId,
         pass: &AuthContext,
-    ) -> Option<EventPolicy> {
+    ) -> Option<EventTerms> {
         let terms = self.ask_owner(partition, &self.event.target, pass).await.ok()?;
         if terms.policy_of.is_none_or(|version| version == answer.version) {
-            return Some(terms.policy);
+            return Some(terms);
         }
         let ran = Target { qualifier: Some(Qualifier::Version(answer.version)), ..self.event.target.clone() };
-        Some(self.ask_owner(partition, &ran, pass).await.ok()?.policy)
+        self.ask_owner(partition, &ran, pass).await.ok()
     }
 
     async fn ask_owner(
@@ -204,11 +206,9 @@ impl Attempt<'_> {
         let mut progress = self.progress.clone();
         let Some(failed) = Failed::of(&answer.outcome, terms.timeout) else {
             progress.attempts = progress.attempts.saturating_add(1);
-            if !self
-                .pass_on(terms, Report { failure: None, runs: progress.runs(), answer: Some(answer) })
-                .await
-            {
-                return self.keep_as_dead_letter(progress, Cause::DestinationFull, None);
+            let report = Report { failure: None, runs: progress.runs(), answer: Some(answer) };
+            if let Err(cause) = self.pass_on(terms, report).await {
+                return self.keep_as_dead_letter(progress, cause, None);
             }
             self.processor.ledger.borrow_mut().finish(self.slot);
             return count("succeeded", End::Done);
@@ -227,7 +227,7 @@ impl Attempt<'_> {
     async fn give_up(&self, progress: Progress, cause: Cause, terms: &Terms, answer: Option<&Answer>) -> End {
         if cause != Cause::RecursiveLoop && !self.is_superseded() {
             // If the record is refused, the dead letter still holds the event and its error.
-            self.pass_on(terms, Report { failure: Some(cause), runs: progress.runs(), answer }).await;
+            _ = self.pass_on(terms, Report { failure: Some(cause), runs: progress.runs(), answer }).await;
         }
         self.keep_as_dead_letter(progress, cause, answer)
     }
@@ -239,19 +239,26 @@ impl Attempt<'_> {
     }
 
     /// Stores the record for the destination, if there is one, before this event is let go, so that a crash
-    /// can't lose it. Returns false if the tenant's quota has no room for it.
-    async fn pass_on(&self, terms: &Terms, report: Report<'_>) -> bool {
+    /// can't lose it. Fails if the function's role forbids it, or the tenant's quota has no room for it.
+    async fn pass_on(&self, terms: &Terms, report: Report<'_>) -> Result<(), Cause> {
         let services = &self.processor.services;
         let region = &services.config.topology.region;
         let now_ms = services.queue.clock.now_at_most();
         let Some(mut record) = report.for_destination(&self.event, &terms.policy, region, now_ms) else {
-            return true;
+            return Ok(());
         };
+        if let Some(role) = &terms.role
+            && wire::cluster_version() >= DESTINATION_RIGHTS_FROM
+            && !self.may_invoke(role, &record.target).await
+        {
+            metrics::counter!("lanternfish_destination_records_refused_total").increment(1);
+            return Err(Cause::DestinationDenied);
+        }
         policy::count_in_chain(&self.event, &mut record);
         let (limits, shard_weight) = self.backlog();
         if !self.processor.ledger.borrow_mut().records.reserve(&record, limits, shard_weight) {
             metrics::counter!("lanternfish_destination_records_refused_total").increment(1);
-            return false;
+            return Err(Cause::DestinationFull);
         }
         record.function_id = Some(self.function_named(&record.target, terms).await.unwrap_or(NO_FUNCTION));
         loop {
@@ -263,7 +270,14 @@ impl Attempt<'_> {
                 Err(_) => sleep(STORE_RETRY).await,
             }
         }
-        true
+        Ok(())
+    }
+
+    async fn may_invoke(&self, role: &str, Target { tenant, function, qualifier }: &Target) -> bool {
+        let Services { config, invoker, mirror, .. } = &*self.processor.services;
+        let catalog = mirror.current_for(*tenant, |home| invoker.account_revision(home, *tenant)).await;
+        let arn = model::function_arn(&config.topology.region, *tenant, function, qualifier.as_ref());
+        catalog.accounts.get(tenant).is_some_and(|account| iam::role_allows(account, role, iam::INVOKE, &arn))
     }
 
     /// Asks the owner, as a front-end does. Our own catalog is a safe fallback: at worst it names a function that

@@ -29,6 +29,8 @@ pub struct Claims {
     listening_since: Option<Instant>,
     reviewed: Option<Instant>,
     stances: BTreeMap<Shard, Stance>,
+    /// Among the other dispatchers.
+    last_holders: BTreeMap<Shard, String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -48,6 +50,7 @@ impl Claims {
             listening_since: None,
             reviewed: None,
             stances: BTreeMap::new(),
+            last_holders: BTreeMap::new(),
         }
     }
 
@@ -81,6 +84,11 @@ impl Claims {
         said.filter(|(it, _)| *it == shard).map(|(_, count)| *count).max().unwrap_or(0)
     }
 
+    /// Whether the shard's last holder is still there to say what it is running.
+    pub fn is_handed_over(&self, shard: Shard) -> bool {
+        self.last_holders.get(&shard).is_some_and(|name| self.live.contains_key(name))
+    }
+
     pub fn others(&self) -> impl Iterator<Item = &Heartbeat> {
         self.heartbeats().filter(|it| it.name != self.me)
     }
@@ -88,6 +96,9 @@ impl Claims {
     pub fn heard(&mut self, heartbeat: Heartbeat, now: Instant) {
         if heartbeat.name == self.me {
             self.listening_since.get_or_insert(now);
+        } else {
+            self.last_holders
+                .extend(heartbeat.shards.iter().map(|(shard, _)| (*shard, heartbeat.name.clone())));
         }
         self.live.insert(heartbeat.name.clone(), (now, heartbeat));
     }

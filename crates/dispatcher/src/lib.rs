@@ -121,6 +121,9 @@ fn follow_claims(
         if holds || follows {
             let processor =
                 processors.entry(shard).or_insert_with(|| ShardProcessor::open(shard, services.clone()));
+            if holds && !processor.is_working() && !claims.is_handed_over(shard) {
+                processor.pollers.expect_orphaned_runs();
+            }
             processor.pollers.set_lanes_elsewhere(claims.others().flat_map(|it| &it.finishing_lanes));
             let runs = claims.others().flat_map(|it| &it.finishing_runs).copied();
             processor.shared_runs().set_elsewhere(runs.filter(|(tenant, _)| Shard::of(*tenant) == shard));

@@ -26,6 +26,8 @@ pub struct Terms {
     pub partition: PartitionId,
     pub timeout: Duration,
     pub policy: EventPolicy,
+    /// See [`EventTerms::role`].
+    pub role: Option<String>,
     /// The event grows no older before this.
     pub ages_from_unix_ms: u64,
 }
@@ -36,6 +38,7 @@ impl Terms {
             partition,
             timeout: Duration::from_secs(terms.timeout_s.into()),
             policy: terms.policy,
+            role: terms.role,
             ages_from_unix_ms: terms.resumed_unix_ms,
         }
     }
@@ -180,6 +183,7 @@ pub mod tests {
             partition: PartitionId(0),
             timeout: Duration::ZERO,
             policy: policy.clone(),
+            role: None,
             ages_from_unix_ms,
         };
         let after_a_year =

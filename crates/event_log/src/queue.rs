@@ -4,6 +4,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::Result;
+use catalog::seal::Seal;
 use fairness::ItemId;
 use futures::StreamExt;
 use jetstream::StoreClock;
@@ -90,11 +91,12 @@ impl EventQueue {
     /// Returns at once, whether or not the servers are up.
     pub fn connect(config: &NodeConfig) -> Result<Self> {
         let servers = Servers::connect(config)?;
+        let seal = Arc::new(Seal::load(&config.credentials_dir)?);
         let writer = Writer { started_unix_s: wire::unix_s() as u32, nonce: rand::random() };
         let intake = |shard| {
             let waiting = Mutex::new(WriteQueue::new(config.settings.event_write_mb_per_s << 20));
             let intake = Arc::new(Intake { waiting, arrived: Notify::new(), backlogs: Mutex::default() });
-            spawn(write_batches(servers.clone(), shard, writer, intake.clone()));
+            spawn(write_batches(servers.clone(), shard, writer, seal.clone(), intake.clone()));
             intake
         };
         let shards: Arc<[_]> = Shard::all().map(intake).collect();
@@ -156,7 +158,7 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("never poisoned")
 }
 
-async fn write_batches(servers: Servers, shard: Shard, writer: Writer, intake: Arc<Intake>) {
+async fn write_batches(servers: Servers, shard: Shard, writer: Writer, seal: Arc<Seal>, intake: Arc<Intake>) {
     let mut id = BatchId { writer, number: 0 };
     let (accepted, refused) = (counter("accepted"), counter("not_stored"));
     loop {
@@ -173,7 +175,7 @@ async fn write_batches(servers: Servers, shard: Shard, writer: Writer, intake: A
         if connected && !events.is_empty() {
             let events = (0..).zip(events).map(|(index, event)| (index, Progress::default(), event));
             let batch = Arc::new(Record::Batch(id, events.collect()));
-            let stored = write(&servers, shard, &batch).await;
+            let stored = write(&servers, shard, &batch, &seal).await;
             if stored { &accepted } else { &refused }.increment(confirms.len() as u64);
             for (index, confirm) in (0..).zip(confirms) {
                 let unconfirmed = || Written::Unconfirmed(Slot { batch: id, index }, batch.clone());
@@ -190,8 +192,8 @@ async fn write_batches(servers: Servers, shard: Shard, writer: Writer, intake: A
     }
 }
 
-async fn write(servers: &Servers, shard: Shard, batch: &Record) -> bool {
-    let message = record::encode(std::slice::from_ref(batch));
+async fn write(servers: &Servers, shard: Shard, batch: &Record, seal: &Seal) -> bool {
+    let message = record::encode(std::slice::from_ref(batch), seal, wire::cluster_version());
     let append = move |session: Session| {
         let message = message.clone();
         async move { session.append(shard.subject(Purpose::Add), message).await.map(drop) }

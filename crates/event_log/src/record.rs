@@ -6,9 +6,10 @@
 
 use std::ops::Range;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
 use bytes::Bytes;
-use model::{Cause, Event, FunctionId, LaggingTenants, TickCheckpoint};
+use catalog::seal::Seal;
+use model::{Cause, Event, FunctionId, LaggingTenants, ProtocolVersion, TickCheckpoint};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -80,11 +81,19 @@ pub struct Failure {
     pub error: Option<String>,
 }
 
-const FORMAT: u8 = 2;
+const PLAIN_FORMAT: u8 = 2;
+/// Events' payloads and errors are left empty in the records, and follow them sealed.
+const SEALED_FORMAT: u8 = 3;
+const SEALED_FROM: ProtocolVersion = ProtocolVersion(11);
+const SEALED_AS: &str = "events";
 
 /// A checksum, the format, and the records.
-pub(super) fn encode(records: &[Record]) -> Bytes {
-    let mut message = postcard::to_extend(records, vec![0, 0, 0, 0, FORMAT]).expect("records can be encoded");
+pub(super) fn encode(records: &[Record], seal: &Seal, version: ProtocolVersion) -> Bytes {
+    let message = match version >= SEALED_FROM {
+        true => encode_sealed(records.to_vec(), seal),
+        false => postcard::to_extend(records, vec![0, 0, 0, 0, PLAIN_FORMAT]),
+    };
+    let mut message = message.expect("records can be encoded");
     let checksum = crc32c::crc32c(&message[4..]);
     message[..4].copy_from_slice(&checksum.to_le_bytes());
     message.into()
@@ -92,21 +101,73 @@ pub(super) fn encode(records: &[Record]) -> Bytes {
 
 /// Returns `None` for a damaged message, which is repaired like a missing one. An undamaged message that we
 /// can't decode is an error, so that it is not trimmed away.
-pub(super) fn decode(message: &[u8]) -> Result<Option<Vec<Record>>> {
+pub(super) fn decode(message: &[u8], seal: &Seal) -> Result<Option<Vec<Record>>> {
     let sound = message.split_first_chunk().filter(|(sum, body)| **sum == crc32c::crc32c(body).to_le_bytes());
     let Some((&format, records)) = sound.and_then(|(_, body)| body.split_first()) else {
         return Ok(None);
     };
-    if format == 1 {
-        return super::format1::decode(records).map(Some).context("decoding the event log's first format");
+    let records = match format {
+        1 => super::format1::decode(records).context("in its first format"),
+        PLAIN_FORMAT => postcard::from_bytes(records).map_err(Into::into),
+        SEALED_FORMAT => decode_sealed(records, seal),
+        _ => bail!("the event log is in format {format}: upgrade this node"),
+    };
+    records.map(Some).context("decoding the event log")
+}
+
+fn encode_sealed(mut records: Vec<Record>, seal: &Seal) -> postcard::Result<Vec<u8>> {
+    let payloads = Vec::from_iter(payloads(&mut records).map(std::mem::take));
+    let errors = Vec::from_iter(errors(&mut records).map(std::mem::take));
+    let mut message = postcard::to_extend(&records, vec![0, 0, 0, 0, SEALED_FORMAT])?;
+    if !(payloads.is_empty() && errors.is_empty()) {
+        let salt = rand::random::<[u8; 4]>();
+        message.extend(salt);
+        message.extend(key_for(salt, seal).seal(SEALED_AS, postcard::to_stdvec(&(payloads, errors))?));
     }
-    ensure!(format == FORMAT, "the event log is in format {format}: upgrade this node");
-    postcard::from_bytes(records).map(Some).context("decoding the event log")
+    Ok(message)
+}
+
+fn decode_sealed(message: &[u8], seal: &Seal) -> Result<Vec<Record>> {
+    let (mut records, rest): (Vec<Record>, _) = postcard::take_from_bytes(message)?;
+    if let Some((salt, sealed)) = rest.split_first_chunk() {
+        let opened: (Vec<Bytes>, Vec<String>) =
+            postcard::from_bytes(&key_for(*salt, seal).open(SEALED_AS, sealed)?)?;
+        payloads(&mut records).zip(opened.0).for_each(|(place, payload)| *place = payload);
+        errors(&mut records).zip(opened.1).for_each(|(place, error)| *place = error);
+    }
+    Ok(records)
+}
+
+/// A cluster writes more messages than one key is safe for.
+fn key_for(salt: [u8; 4], seal: &Seal) -> Seal {
+    seal.derive(&format!("{SEALED_AS}/{}", u32::from_le_bytes(salt)))
+}
+
+fn payloads(records: &mut [Record]) -> impl Iterator<Item = &mut Bytes> {
+    let batches = records
+        .iter_mut()
+        .filter_map(|it| if let Record::Batch(_, events) = it { Some(events) } else { None });
+    batches.flatten().map(|(.., event)| &mut event.payload)
+}
+
+fn errors(records: &mut [Record]) -> impl Iterator<Item = &mut String> {
+    let progress = records.iter_mut().flat_map(|record| match record {
+        Record::Batch(_, events) => events.iter_mut().map(|(_, progress, _)| progress).collect(),
+        Record::Progressed(_, progress) => vec![progress],
+        _ => Vec::new(),
+    });
+    progress.filter_map(|it| it.failure.as_mut()?.error.as_mut())
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn new_seal() -> Seal {
+        let folder = tempfile::tempdir().unwrap();
+        catalog::create_seal_key(folder.path()).unwrap();
+        Seal::load(folder.path()).unwrap()
+    }
 
     #[test]
     fn a_message_in_the_first_format_still_loads() {
@@ -117,7 +178,8 @@ mod tests {
         let body = [&[1, 2][..], &batch.concat(), note].concat();
         let message = [&crc32c::crc32c(&body).to_le_bytes()[..], &body].concat();
 
-        let records = decode(&message).unwrap().unwrap();
+        let seal = new_seal();
+        let records = decode(&message, &seal).unwrap().unwrap();
 
         let [Record::Batch(_, events), Record::Progressed(_, progress)] = &records[..] else {
             panic!("{records:?}")
@@ -135,17 +197,23 @@ mod tests {
             ..Progress::default()
         };
         assert_eq!(*progress, expected);
+        for version in [ProtocolVersion(10), SEALED_FROM] {
+            let copy = encode(&records, &seal, version);
+            assert_eq!(decode(&copy, &seal).unwrap().unwrap(), records);
+            assert_eq!(decode(&copy, &new_seal()).is_err(), version == SEALED_FROM);
+        }
     }
 
     #[test]
     fn no_flipped_bit_makes_a_false_record() {
         let records = [Record::Finished(Slot::default())];
-        let message = encode(&records);
-        assert_eq!(decode(&message).unwrap().unwrap(), records);
+        let seal = new_seal();
+        let message = encode(&records, &seal, SEALED_FROM);
+        assert_eq!(decode(&message, &seal).unwrap().unwrap(), records);
         for bit in 0..message.len() * 8 {
             let mut damaged = message.to_vec();
             damaged[bit / 8] ^= 1 << (bit % 8);
-            assert_eq!(decode(&damaged).unwrap(), None);
+            assert_eq!(decode(&damaged, &seal).unwrap(), None);
         }
     }
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
+use catalog::seal::Seal;
 use futures::{Stream, StreamExt};
 use jetstream::servers::{Servers, within};
 use jetstream::session::{Extent, Session, Start, Stored};
@@ -17,12 +18,12 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The servers, numbered as in the topology.
 #[derive(Clone)]
-pub struct Replicas(Servers);
+pub struct Replicas(Servers, Arc<Seal>);
 
 impl Replicas {
     /// Returns at once, whether or not the servers are up.
     pub fn connect(config: &NodeConfig) -> Result<Self> {
-        Servers::connect(config).map(Self)
+        Ok(Self(Servers::connect(config)?, Seal::load(&config.credentials_dir)?.into()))
     }
 
     pub fn names(&self) -> Vec<String> {
@@ -31,7 +32,12 @@ impl Replicas {
 
     /// Waits for as long as the server is down.
     pub async fn open(&self, server: usize, shard: Shard) -> Replica {
-        Replica { session: self.0[server].session().await, store: self.0[server].name.clone(), shard }
+        Replica {
+            session: self.0[server].session().await,
+            store: self.0[server].name.clone(),
+            shard,
+            seal: self.1.clone(),
+        }
     }
 }
 
@@ -42,6 +48,7 @@ pub struct Replica {
     session: Session,
     store: Arc<str>,
     shard: Shard,
+    seal: Arc<Seal>,
 }
 
 /// One message of the log.
@@ -79,7 +86,7 @@ impl Replica {
     }
 
     fn decode(&self, message: &[u8]) -> Result<Vec<Record>> {
-        Ok(record::decode(message)?.unwrap_or_else(|| {
+        Ok(record::decode(message, &self.seal)?.unwrap_or_else(|| {
             self.report_failure("read_events", anyhow!("a message is damaged"));
             Vec::new()
         }))
@@ -87,7 +94,8 @@ impl Replica {
 
     /// Returns their position once they are synced to disk.
     pub async fn append(&self, purpose: Purpose, records: &[Record]) -> Result<u64> {
-        within(TIMEOUT, self.session.append(self.shard.subject(purpose), record::encode(records))).await
+        let message = record::encode(records, &self.seal, wire::cluster_version());
+        within(TIMEOUT, self.session.append(self.shard.subject(purpose), message)).await
     }
 
     /// Deletes all that comes before `position`.

@@ -10,7 +10,7 @@ use std::rc::{Rc, Weak};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use model::{AuthContext, InvokeError, PrivateNetworks};
+use model::PrivateNetworks;
 use tokio::time::{sleep, timeout};
 
 use crate::poller::Poller;
@@ -63,10 +63,8 @@ fn is_leased(poller: &Poller, ip: IpAddr, max_age: Duration) -> bool {
 }
 
 async fn renew(poller: &Poller) -> Result<()> {
-    let (target, pass, asked_at) = (&poller.spec().target, AuthContext::default(), Instant::now());
-    let home =
-        poller.links.mirror.catalog().accounts.get(&target.tenant).context(InvokeError::NotFound)?.home();
-    let terms = timeout(GRANT_ANSWER_TIMEOUT, poller.links.invoker.event_terms(home, target, &pass, 0)).await;
+    let asked_at = Instant::now();
+    let terms = timeout(GRANT_ANSWER_TIMEOUT, poller.terms()).await;
     let networks =
         terms.ok().context("the platform can't confirm the account's private networks")??.private_networks;
     let mut lease = poller.grants.lease.borrow_mut();

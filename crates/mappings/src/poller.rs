@@ -11,7 +11,8 @@ use event_source::{Delivery, Run, RunPermit, SourceKind, deliver};
 use init::EgressPolicy;
 use invoker::Invoker;
 use model::{
-    AuthContext, Catalog, Invocation, InvokeError, MappingLane, MappingSource, Qualifier, RequestId, TenantId,
+    AuthContext, Catalog, EventTerms, Invocation, InvokeError, MappingLane, MappingSource, Qualifier,
+    RequestId, TenantId,
 };
 use tokio::sync::{Semaphore, watch};
 use tokio::time::sleep;
@@ -55,6 +56,7 @@ pub struct Poller {
     access: RefCell<Rc<Spec>>,
     confirmed_at: Cell<Option<Instant>>,
     held_bytes: Rc<Cell<u64>>,
+    runs: Cell<u32>,
     switched_off: CancellationToken,
     stop: CancellationToken,
     abort: CancellationToken,
@@ -68,7 +70,7 @@ pub struct Admission {
 impl Poller {
     /// `key` is the mapping's, among its account's resources.
     pub fn new(links: Rc<Links>, key: String, spec: Rc<Spec>, budget: Rc<Budget>, status: Status) -> Self {
-        let (grants, confirmed_at, held_bytes, abort) = Default::default();
+        let (grants, confirmed_at, held_bytes, runs, abort) = Default::default();
         let switched_off = CancellationToken::new();
         let (stop, transfers) = (switched_off.child_token(), Semaphore::new(KAFKA_TRANSFER_BYTES));
         let lanes_name = match &spec.mapping.source {
@@ -94,6 +96,7 @@ impl Poller {
             access,
             confirmed_at,
             held_bytes,
+            runs,
             switched_off,
             stop,
             abort,
@@ -220,7 +223,46 @@ impl Poller {
         let invocation =
             Invocation { request_id, qualifier: target.qualifier.clone(), payload, ..Invocation::default() };
         let run = Run { partition, target, pass: &AuthContext::default(), invocation, timeout };
-        deliver(&self.links.invoker, run, delivery).await
+        self.runs.update(|runs| runs + 1);
+        deliver(&self.links.invoker, run, Counted(delivery, &self.runs)).await
+    }
+
+    /// Those that have not been answered yet.
+    pub fn runs(&self) -> u32 {
+        self.runs.get()
+    }
+
+    /// From the tenant's owner. Waits for as long as there is none.
+    pub async fn terms(&self) -> Result<EventTerms, InvokeError> {
+        let target = &self.spec().target;
+        let home =
+            self.links.mirror.catalog().accounts.get(&target.tenant).ok_or(InvokeError::NotFound)?.home();
+        self.links.invoker.event_terms(home, target, &AuthContext::default(), 0).await
+    }
+}
+
+/// A delivery that leaves a count of runs as soon as it has its answer.
+struct Counted<'a, D>(D, &'a Cell<u32>);
+
+impl<D: Delivery> Delivery for Counted<'_, D> {
+    type Outcome = D::Outcome;
+
+    fn extend_after(&self) -> Duration {
+        self.0.extend_after()
+    }
+
+    async fn extend(&mut self, time: Duration) {
+        self.0.extend(time).await;
+    }
+
+    async fn settle(self, answer: model::Answer) -> D::Outcome {
+        self.1.update(|runs| runs - 1);
+        self.0.settle(answer).await
+    }
+
+    async fn release(self, error: InvokeError) -> D::Outcome {
+        self.1.update(|runs| runs - 1);
+        self.0.release(error).await
     }
 }
 

@@ -41,6 +41,8 @@ pub(crate) struct Shared {
     /// The dispatcher answers only a few inquiries at once, which bounds this.
     ends_wanted: Mutex<Vec<EndsRequest>>,
     works_until: Mutex<Instant>,
+    /// When the shard was last taken over from a dispatcher that had been lost.
+    pub orphaned_at: Mutex<Option<Instant>>,
     statuses: Mutex<HashMap<Key, Status>>,
     is_busy: AtomicBool,
     is_dropped: AtomicBool,
@@ -68,6 +70,7 @@ impl Pollers {
         let shared = Arc::new(Shared {
             runs,
             lanes: Arc::default(),
+            orphaned_at: Mutex::default(),
             ends_wanted: Mutex::default(),
             works_until: Mutex::new(Instant::now()),
             statuses: Mutex::default(),
@@ -101,6 +104,11 @@ impl Pollers {
     /// A time and not a flag, so that a dispatcher that wakes from a pause starts nothing.
     pub fn work_until(&self, time: Instant) {
         *lock(&self.0.works_until) = time;
+    }
+
+    /// The shard's last holder has been lost, and its runs may be going on.
+    pub fn expect_orphaned_runs(&self) {
+        *lock(&self.0.orphaned_at) = Some(Instant::now());
     }
 
     /// Whether stopping now might make a message run again.

@@ -20,6 +20,9 @@ pub const LONG_WAIT: Duration = Duration::from_secs(3);
 pub const SETTINGS_MAX_AGE: Duration = Duration::from_millis(500);
 /// A stopping poller gives back the messages that the platform can't start for this long.
 pub const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
+/// A poller that starts this soon after a takeover may have had a predecessor.
+pub const TAKEOVER_TIME: Duration = Duration::from_secs(3);
+pub const ORPHAN_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// Of the lanes that a dispatcher is finishing, in one heartbeat.
 pub const MAX_ANNOUNCED_LANES: usize = 4096;
 

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Function, FunctionId, Qualifier, RequestId, Target, Tenant, Version, VersionNumber};
+use crate::{Account, Function, FunctionId, Qualifier, RequestId, Target, Version, VersionNumber};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Event {
@@ -62,6 +62,8 @@ pub enum Cause {
     InitTimedOut,
     /// It succeeded, but the tenant's quota had no room for the record for its destination.
     DestinationFull,
+    /// It succeeded, but its function's role does not allow invoking its destination. Since cluster version 11.
+    DestinationDenied,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -121,22 +123,31 @@ pub struct EventTerms {
     pub resumed_unix_ms: u64,
     /// What the tenant's event source mappings may reach.
     pub private_networks: crate::PrivateNetworks,
+    /// The version's, if there is a destination and the account has roles, which could forbid it.
+    #[serde(default, with = "crate::Since::<11>")]
+    pub role: Option<String>,
+    /// How many runs the function has now.
+    #[serde(default, with = "crate::Since::<11>")]
+    pub runs: u32,
 }
 
 impl EventTerms {
     /// For an event that was sent to `target`, and is to run on `version`.
-    pub fn of(tenant: &Tenant, function: &Function, target: &Target, version: &Version) -> Self {
+    pub fn of(account: &Account, function: &Function, target: &Target, version: &Version, runs: u32) -> Self {
         let policy = |qualifier: String| function.event_policies.get(&qualifier);
         let qualifier = target.qualifier.as_ref().unwrap_or(&Qualifier::LATEST);
         let own = policy(qualifier.to_string());
         let mut chosen = own.or_else(|| policy(version.number.to_string())).cloned().unwrap_or_default();
         chosen.on_failure = chosen.on_failure.or_else(|| version.integrations.dead_letter_target.clone());
+        let has_destination = chosen.on_success.is_some() || chosen.on_failure.is_some();
         Self {
+            role: (has_destination && account.has_roles()).then(|| version.role.to_string()),
+            runs,
             timeout_s: version.timeout().as_secs() as u32,
             policy: chosen,
             policy_of: own.is_none().then_some(version.number),
-            resumed_unix_ms: tenant.resumed_unix_ms,
-            private_networks: tenant.private_networks.clone(),
+            resumed_unix_ms: account.tenant.resumed_unix_ms,
+            private_networks: account.tenant.private_networks.clone(),
         }
     }
 }

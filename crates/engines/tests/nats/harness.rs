@@ -60,6 +60,7 @@ impl Stores {
         if !credentials_dir.exists() {
             let authority = wire::Authority::open(&self.dir.path().join("authority")).unwrap();
             authority.issue(&node, &credentials_dir).unwrap();
+            catalog::create_seal_key(&credentials_dir).unwrap();
         }
         NodeConfig {
             data_dir: self.dir.path().join(&node.name),

@@ -299,7 +299,8 @@ impl Owner {
     pub fn event_terms(&self, acquire: &Acquire, now: Time) -> Result<model::EventTerms, Denial> {
         self.authorize(acquire, now)?;
         let found = self.resolve(acquire)?;
-        Ok(model::EventTerms::of(&found.terms.account.tenant, found.function, &acquire.target, found.version))
+        let runs = self.seats.runs_of(found.claim);
+        Ok(model::EventTerms::of(&found.terms.account, found.function, &acquire.target, found.version, runs))
     }
 
     pub fn announcement(&self) -> Response {

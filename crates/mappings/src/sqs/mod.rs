@@ -4,6 +4,7 @@
 
 pub mod client;
 mod lane;
+mod orphans;
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -34,6 +35,7 @@ struct Queue {
     arn: String,
     url: String,
     visibility: Cell<Duration>,
+    orphans: Rc<Cell<u32>>,
     /// The lanes that are gathering a batch.
     receivers: Cell<u32>,
     /// How many the link to the queue can keep busy. With more, messages would become visible again while on their way.
@@ -55,15 +57,18 @@ struct Described {
 }
 
 pub async fn poll(poller: Rc<Poller>, name: SqsQueue) {
-    let mut backoff = Backoff::default();
-    while let Some(Err(error)) = poller.unless_stopped(open_and_watch(&poller, &name)).await {
-        poller.status.broker_failed(Part::Broker, &error);
-        poller.pause(backoff.next()).await;
-    }
+    let (mut backoff, orphans) = (Backoff::default(), Rc::new(Cell::new(orphans::assumed(&poller))));
+    let poll = async {
+        while let Err(error) = open_and_watch(&poller, &name, &orphans).await {
+            poller.status.broker_failed(Part::Broker, &error);
+            tokio::time::sleep(backoff.next()).await;
+        }
+    };
+    poller.unless_stopped(async { tokio::join!(poll, orphans::follow(&poller, &orphans)) }).await;
 }
 
 /// Fails only before the first lane has started.
-async fn open_and_watch(poller: &Rc<Poller>, name: &SqsQueue) -> Result<()> {
+async fn open_and_watch(poller: &Rc<Poller>, name: &SqsQueue, orphans: &Rc<Cell<u32>>) -> Result<()> {
     let mut client = Client::new(poller.clone());
     let request = json!({ "QueueName": name.name, "QueueOwnerAWSAccountId": name.account });
     let url = match client.call("GetQueueUrl", &request).await {
@@ -82,6 +87,7 @@ async fn open_and_watch(poller: &Rc<Poller>, name: &SqsQueue) -> Result<()> {
         arn: name.arn(),
         url,
         visibility: Cell::default(),
+        orphans: orphans.clone(),
         receivers: Cell::new(0),
         wanted_receivers: Cell::new(1),
         transfer_time: Cell::default(),
@@ -113,7 +119,11 @@ async fn open_and_watch(poller: &Rc<Poller>, name: &SqsQueue) -> Result<()> {
 impl Queue {
     fn max_lanes(&self) -> u32 {
         let spec = self.poller.spec();
-        spec.mapping.max_concurrency.unwrap_or(SQS_DEFAULT_CONCURRENCY).min(spec.room)
+        spec.mapping
+            .max_concurrency
+            .unwrap_or(SQS_DEFAULT_CONCURRENCY)
+            .saturating_sub(self.orphans.get())
+            .min(spec.room)
     }
 
     /// Additive increase and multiplicative decrease, as in TCP.
