@@ -62,6 +62,8 @@ readings, id_readings, stream_readings = set(), set(), set()
 watched_attributes = []
 # Weak references to the instances of `random.Random` that were given no seed. Each clone seeds them again.
 unseeded = []
+# The key that `multiprocessing` drew as it was imported. Each clone replaces it.
+drawn_authkeys = []
 NativeRandom = _random.Random
 
 
@@ -296,6 +298,17 @@ def reseed():
     if uuid := sys.modules.get("uuid"):
         # `uuid1` would otherwise keep the template's random node ID, and libuuid its clock sequence.
         uuid._node = uuid._generate_time_safe = None
+    if drawn_authkeys and (module := sys.modules.get("multiprocessing.process")):
+        renew_processes(module)
+
+
+def renew_processes(module):
+    """Only the process that made a `Process` may start it, and each has a copy of the key."""
+    key = os.urandom(32)
+    for process in module.current_process(), *module._dangling:
+        if process.authkey in drawn_authkeys:
+            process.authkey = key
+        process._parent_pid = process._parent_pid and os.getpid()
 
 
 def note_draw():
@@ -338,11 +351,14 @@ class Watched:
 
 
 class ImportWatcher:
-    """Watches two ways to OpenSSL's generator. Importing `ssl` early would start OpenSSL before the function could configure it."""
+    """Watches two ways to OpenSSL's generator, and `multiprocessing`'s key.
+
+    Importing `ssl` early would start OpenSSL before the function could configure it.
+    """
 
     @classmethod
     def find_spec(cls, name, path, target=None):
-        if name not in ("ssl", "ctypes"):
+        if name not in ("ssl", "ctypes", "multiprocessing.process"):
             return None
         specs = (other.find_spec(name, path) for other in sys.meta_path if other is not cls)
         if spec := next(filter(None, specs), None):
@@ -354,6 +370,8 @@ class ImportWatcher:
     def watch(module):
         if hasattr(module, "RAND_bytes"):
             module.RAND_bytes = Watched(module.RAND_bytes)
+        elif hasattr(module, "AuthenticationString"):
+            drawn_authkeys.append(module.current_process().authkey)
         elif hasattr(module, "CDLL"):
             look_up = module.CDLL.__getitem__
 

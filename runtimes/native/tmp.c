@@ -14,14 +14,15 @@
 
 bool is_tmp_anonymous;
 
-// An anonymous copy's times are all moved by as much, so that the last write seems to have just happened.
-static long long last_write_ns, delay_ns;
+// An anonymous copy's files all seem to have just been written, like the import's deferred times, and in the same order.
+#define AGE_DIVISOR 1000
+static long long last_write_ns, copied_ns;
 
 static long long in_ns(struct timespec time) { return time.tv_sec * NS_PER_S + time.tv_nsec; }
 
 static struct timespec time_of_copy(struct timespec time) {
   if (!is_tmp_anonymous) return time;
-  long long ns = (in_ns(time) < last_write_ns ? in_ns(time) : last_write_ns) + delay_ns;
+  long long ns = copied_ns - (in_ns(time) < last_write_ns ? last_write_ns - in_ns(time) : 0) / AGE_DIVISOR;
   return (struct timespec){ns / NS_PER_S, ns % NS_PER_S};
 }
 
@@ -107,6 +108,6 @@ void copy_tmp(int template_tmp) {
   // Files are dated by this clock, so none that is written later can seem older than a copy.
   struct timespec now;
   MUST(!clock_gettime(CLOCK_REALTIME_COARSE, &now));
-  delay_ns = in_ns(now) - last_write_ns;
+  copied_ns = in_ns(now);
   copy_folder(template_tmp, tmp);
 }

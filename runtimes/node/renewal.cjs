@@ -12,6 +12,8 @@ let timeOrigin = 0;
 exports.prepare = function (beforeReading) {
   exports.defaultResolver = native.prepareRenewal(() => require("node:dns").resolve);
   uptime = process.uptime();
+  // Clones go on from after the loop's start, so all of the milestones in `performance.nodeTiming` are in their past.
+  setImmediate(() => (uptime = process.uptime()));
   /** @type {Performance} */
   const prototype = Object.getPrototypeOf(performance);
   const { toJSON } = prototype;

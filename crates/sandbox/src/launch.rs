@@ -347,3 +347,14 @@ fn environment(
         .chain(reserved);
     all.map(|(name, value)| (name.into(), value.into())).collect()
 }
+
+#[test]
+fn an_images_extensions_are_found_behind_a_link() {
+    let root = tempfile::tempdir().unwrap();
+    std::fs::create_dir_all(root.path().join("shipped/extensions")).unwrap();
+    std::fs::write(root.path().join("shipped/extensions/tracer"), "").unwrap();
+    std::os::unix::fs::symlink("/shipped", root.path().join("opt")).unwrap();
+    let version = Version { container: Some(Arc::default()), ..Version::default() };
+
+    assert_eq!(find_extensions(&version, Folders { code: root.path(), layers: None }).unwrap(), ["tracer"]);
+}

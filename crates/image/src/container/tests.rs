@@ -59,6 +59,18 @@ fn unpacked(layers: &[&[Entry]]) -> Result<(TempDir, PathBuf)> {
 }
 
 #[test]
+fn a_device_hides_a_lower_file_and_a_sparse_file_of_pax_is_refused() {
+    let (_outside, root) = unpacked(&[&[(Regular, "file", "old")], &[(Char, "file", "")]]).unwrap();
+    assert!(!root.join("file").exists());
+
+    let mut tar = tar::Builder::new(Vec::new());
+    tar.append_pax_extensions([("GNU.sparse.name", &b"file"[..])]).unwrap();
+    tar.append(&header(Regular, "GNUSparseFile.0/file", 0), io::empty()).unwrap();
+    let refusal = convert([&tar.into_inner().unwrap()[..]]).unwrap_err();
+    assert!(format!("{refusal:#}").contains("sparse file"));
+}
+
+#[test]
 fn layers_are_applied_as_the_specification_says() {
     let lower = [
         (Regular, "./usr/lib/old", "1"),

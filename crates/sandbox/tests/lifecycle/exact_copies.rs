@@ -15,6 +15,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         a_python_draw_prevents_cloning_until_it_is_accepted,
         a_node_draw_prevents_cloning_until_it_is_accepted,
         a_generator_that_was_given_no_seed_differs_in_each_clone,
+        each_clone_has_its_own_multiprocessing_key_and_can_start_the_imports_process,
         sqlites_generator_prevents_cloning,
         a_thread_prevents_cloning_even_if_a_fork_handler_starts_it_again,
         no_size_of_nodes_pool_hides_a_thread,
@@ -39,6 +40,17 @@ pub async fn refusal(bench: &Bench, file: &str, source: &str) -> String {
 async fn assert_refused(bench: &Bench, setup: &str, expected: &str) {
     let reason = refusal(bench, "app.py", &evaluating(setup)).await;
     assert!(reason.contains(expected), "{setup}: {reason}");
+}
+
+async fn each_clone_has_its_own_multiprocessing_key_and_can_start_the_imports_process(bench: &Bench) {
+    let source = evaluating("import multiprocessing; child = multiprocessing.get_context('fork').Process()");
+    let template = bench.snap_start("app.py", &source).await.unwrap();
+    let mut keys = HashSet::new();
+    for _ in 0..2 {
+        let mut clone = bench.clone_of(&template).await;
+        assert_eq!(eval(&mut clone, "child.start() or child.join() or child.exitcode").await, 0);
+        assert!(keys.insert(eval(&mut clone, "multiprocessing.current_process().authkey.hex()").await));
+    }
 }
 
 async fn code_that_runs_before_the_bootstrap_prevents_cloning(bench: &Bench) {

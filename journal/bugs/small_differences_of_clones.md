@@ -1,0 +1,24 @@
+# Small differences between clones and fresh processes
+
+**Found by:** a model testing clones against fresh processes, and the model that fixed its finds.
+
+**Showed:** See the table.
+
+| Difference | Now |
+|---|---|
+| A file in `/tmp` could seem older than a time that the import took before writing it, by as long as the shared import had run | Fixed. Copies' ages are divided by 1,000, which keeps their order |
+| `performance.nodeTiming.loopStart` could be in the future | Fixed. A clone's clock goes on from after the loop's start |
+| SnapStart clones shared `multiprocessing`'s key, and could not start a `Process` that the import had made | Fixed. Each clone draws a key, unless the function chose one, and becomes the parent |
+| `--no-memory-reducer` was in `process.execArgv` | Fixed |
+| `/proc/self/environ` has `LANTERNFISH_TEMPLATE` | Open. Only `PR_SET_MM` shortens that area, and the filter must refuse it. Zeroes in its place would give parsers empty entries. The runtimes' own views of the environment, and children's, lack it |
+| One template's clones have the same addresses, and the same seeds for hash tables | Open. The shared heap holds pointers, and tables that are laid out by those seeds. Changing either means building the heap again, which is the import |
+| The pid is 4, not 2 | Open. Init's thread and the process that forks the clone come first. No sandbox has a pid of its own either way |
+| Python collects cycles among shared objects only after `gc.collect()` | Open. A collection writes to every object, so each clone would copy the heap |
+| Some of Node's functions are proxies, and some have no name in a trace | Open. An import may have kept the proxy, and would then compare it with the original. V8 infers those names only when it compiles lazily |
+| A Node handler fails if it throws `null`, throws after calling back, or can never settle. Before Node 24, Lambda reports success | Open, in fresh processes too. Following Lambda would report success for a run that did not finish |
+
+No fix was built for the open rows. Their reasons come from reading.
+
+**Test:** "a file in tmp is no older than a time taken before it", "the loop has not started in the future" and `each_clone_has_its_own_multiprocessing_key_and_can_start_the_imports_process`.
+
+**Cost:** Nothing.
