@@ -120,6 +120,7 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
     keys::enter_operator_key(&control, &config.credentials_dir).await?;
     tokio::spawn(runtimes::prepare_in_background(control.clone()));
     tokio::spawn(services::secrets::remove_expired(control.clone()));
+    tokio::spawn(services::iam::note_remaining_roles(control.clone()));
     tokio::spawn(compile::compile_in_background(control.clone()));
     tokio::spawn(images::background::take_over_expired(control.clone()));
     triggers::start_upkeep(&control);

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::response::Response;
 use catalog::versions::group_and_bytes;
@@ -9,12 +10,14 @@ use iam::{Form, Operation};
 use model::{Account, Version, VersionId, VersionNumber};
 
 use super::{Call, query};
+use crate::Control;
 use crate::caller::Caller;
 use crate::error::{Error, Result};
 
 /// A transaction in etcd holds a limited number of records, and of bytes.
 const MAX_VERSIONS_PER_CHANGE: usize = 32;
 const MAX_GROUP_BYTES: usize = 6 << 20;
+const SEARCH_INTERVAL: Duration = Duration::from_millis(500);
 
 pub async fn serve(Call { caller, operation, request_id, body }: Call) -> Result<Response> {
     let fields = serde_urlencoded::from_bytes(&body).map_err(Error::bad_content)?;
@@ -29,11 +32,7 @@ pub async fn serve(Call { caller, operation, request_id, body }: Call) -> Result
                 }
                 Ok(answer)
             };
-            let answer = caller.edit(edit).await;
-            if operation == "CreateRole" {
-                tokio::spawn(note_remaining_roles(Caller::for_operator(&caller.control, caller.id)));
-            }
-            answer
+            caller.edit(edit).await
         }
         None => Err(Error::unsupported(format!("IAM's {operation}"))),
     };
@@ -46,12 +45,17 @@ pub async fn serve(Call { caller, operation, request_id, body }: Call) -> Result
     Ok(query::respond("https://iam.amazonaws.com/doc/2010-05-08/", &operation, &request_id, &answer))
 }
 
-/// Goes on with the versions that did not fit the change which created their role.
-async fn note_remaining_roles(platform: Caller) {
-    let note = |account: &mut Account| Ok(note_created_roles(account) > 0);
-    while platform.account().await.is_ok_and(|account| has_unnoted_role(&account))
-        && platform.edit(note).await == Ok(true)
-    {}
+/// Goes on with the versions that did not fit the change which created their role. Runs until it is dropped.
+pub async fn note_remaining_roles(control: Arc<Control>) {
+    let mut tenants = catalog::FlaggedTenants::new(has_unnoted_role);
+    loop {
+        tokio::time::sleep(SEARCH_INTERVAL).await;
+        for &tenant in tenants.in_catalog(&control.mirror.catalog()) {
+            let note =
+                |account: &mut Account| Ok(note_created_roles(account) > 0 && has_unnoted_role(account));
+            while let Ok(true) = Caller::for_operator(&control, tenant).edit(note).await {}
+        }
+    }
 }
 
 fn has_unnoted_role(account: &Account) -> bool {
