@@ -74,7 +74,6 @@ def test_a_filter_that_matches_nothing_says_so(span, page, tenant):
     expect(page.get_by_role("log")).to_have_text("No lines were found.")
 
 
-@pytest.mark.xfail(reason="journal/bugs/console_faults.md", strict=False)
 def test_a_deleted_functions_log_is_shown_with_no_error(page, tenant):
     deploy(tenant)
     tenant.invoke("checkout", {"say": "hello"})

@@ -278,11 +278,12 @@ def test_deleting_a_log_group_hides_its_lines_for_good(tenant):
     logs.create_log_group(**group)
     assert cards_after(2) == ["2"]
     tenant.client.update_function_configuration(**SAMPLE, LoggingConfig={"LogGroup": "other"})
-    assert cards_after(3) == ["2", "3"]
+    assert cards_after(3) == ["2"]
     logs.delete_log_group(logGroupName="other")
     tenant.client.delete_function(**SAMPLE)
     tenant.deploy(code=code)
-    assert cards_after(4) == ["4"]
+    assert cards_after(4) == ["2", "4"]
+    assert tenant.cli("logs", "sample").stdout.count("card") == 2
 
 
 @pytest.mark.parametrize("was_closed", [False, True])

@@ -17,11 +17,13 @@ use tokio::time::sleep;
 use wire::report_failure;
 
 use crate::encrypted::{BlobName, EncryptedBlob, PREFIX, key_of, name_in, spare_of};
+use crate::inheritance;
 
 /// How many rounds, at least, and how many listings take place in one retention period.
 const ROUNDS_PER_RETENTION: u32 = 8;
 const LISTINGS_PER_RETENTION: u32 = 4;
 const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(60);
+const INCARNATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const DELETIONS_AT_ONCE: usize = 16;
 
 /// How long a zip stays after its last use: the retention, and the waits for one listing and two rounds.
@@ -51,6 +53,10 @@ pub fn start(
         unused: HashMap::new(),
     };
     tokio::spawn(async move {
+        // A new cluster's control nodes are about to write it.
+        while collector.mirror.catch_up().await.is_err() || collector.mirror.incarnation().is_none() {
+            sleep(INCARNATION_POLL_INTERVAL).await;
+        }
         loop {
             if let Err(error) = collector.round().await {
                 report_failure("collect_code", "bucket", &error);
@@ -81,9 +87,9 @@ impl Collector {
     async fn round(&mut self) -> Result<()> {
         // The mirror has each record from two of etcd's members, and has just heard from two that it lacks none.
         let catalog = self.mirror.catch_up().await.context("reading the catalog")?;
-        // An etcd with no tenants may have replaced a lost one, and be waiting for its backup.
-        if catalog.is_being_restored || catalog.accounts.is_empty() {
+        if catalog.is_being_restored {
             self.unused.clear();
+            self.rounds_to_listing = 0;
             return Ok(());
         }
         let is_migrated = *self.is_migrated.borrow_and_update();
@@ -132,7 +138,6 @@ impl Collector {
             (missing, sizes.into_keys().filter(|name| !is_used(&used, *name)).collect::<Vec<_>>())
         };
         let (missing, unused) = spawn_blocking(compare).await?;
-        unused.into_iter().for_each(|name| _ = self.unused.entry(name).or_default());
         if let Some(first) = missing.first() {
             tracing::error!(
                 "the bucket lacks {} zip(s) that are in use, such as {}",
@@ -142,6 +147,10 @@ impl Collector {
         }
         metrics::gauge!("lanternfish_code_missing").set(missing.len() as f64);
         self.missing.send_replace(missing.len());
+        let incarnation = self.mirror.incarnation().context("the catalog has no incarnation yet")?;
+        let inherited = inheritance::load_or_record(&self.bucket, incarnation, &unused).await?;
+        let own = unused.into_iter().filter(|name| !inherited.contains(name));
+        own.for_each(|name| _ = self.unused.entry(name).or_default());
         Ok(())
     }
 }

@@ -4,6 +4,7 @@ pub mod backup;
 mod code;
 pub mod collection;
 pub mod encrypted;
+mod inheritance;
 pub mod migration;
 pub mod presigned;
 

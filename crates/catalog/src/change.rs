@@ -164,9 +164,9 @@ impl Change {
         Self::guarded_by(Key::Restore, &backup, seen)
     }
 
-    /// Fails to commit if any tenant exists.
-    pub fn require_no_tenants(&mut self) {
-        self.also_if.push(Compare::version("tenant/", CompareOp::Equal, 0).with_prefix());
+    /// Fails to commit if any tenant has been created or changed since `seen`.
+    pub fn require_same_tenants(&mut self, seen: Revision) {
+        self.also_if.push(Compare::mod_revision("tenant/", CompareOp::Less, seen.0 + 1).with_prefix());
     }
 
     /// Fails to commit if a restore has begun, gone on or ended since `seen`.

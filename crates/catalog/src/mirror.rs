@@ -124,6 +124,11 @@ impl Mirror {
         Ok(Self { catalog, asks, incarnation, reaches_etcd })
     }
 
+    /// Differs for every etcd that has been started empty. It is known once the mirror has caught up with its writing.
+    pub fn incarnation(&self) -> Option<&[u8]> {
+        self.incarnation.get().map(Vec::as_slice)
+    }
+
     /// A client for changes that are worked out from this mirror. None of them can commit after a restore.
     pub async fn writer(&self, config: &NodeConfig) -> Result<Etcd> {
         let mut etcd = Etcd::connect(config).await?;

@@ -78,7 +78,8 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
         LogService::start(&config, bucket.clone(), store_clock.clone(), mirror.clone(), last_leases).await?;
     let clock = store_clock.clone();
     let clock = Box::new(move || clock.now_at_least() / 1000);
-    let usage = UsageService::start(&config, bucket.clone(), clock, mirror.clone())?;
+    let lease_ages = history::lease_ages(owners.clone(), &config.topology);
+    let usage = UsageService::start(&config, bucket.clone(), clock, mirror.clone(), lease_ages)?;
     let is_migrated = blobs::migration::start(&config, code.clone(), mirror.clone())?;
     let control = Arc::new(Control {
         quotas: Arc::new(quotas::Quotas::new(config.settings.clone(), bucket.clone())),

@@ -19,6 +19,7 @@ mod function_secrets;
 mod gateway;
 mod invoke;
 mod key_uses;
+mod lanes;
 mod links;
 mod protocols;
 pub mod proxy;
@@ -145,7 +146,9 @@ async fn deal(listener: TcpListener, threads: Vec<Thread>, until: impl Future) -
 fn connections_per_thread(config: &NodeConfig, threads: usize) -> usize {
     let descriptors = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
     let count = |role| config.topology.with_role(role).count();
-    let links = count(Role::Worker) + count(Role::Placement) + count(Role::Control) * proxy::MAX_CALLS;
+    let links = count(Role::Worker)
+        + count(Role::Placement)
+        + count(Role::Control) * proxy::MAX_CALLS * lanes::Lane::COUNT;
     let spare = (descriptors.saturating_sub(64) / threads).saturating_sub(links + SPARE_DESCRIPTORS);
     (spare / (CONNECTIONS_PER_WAITING + 1) * CONNECTIONS_PER_WAITING)
         .clamp(1, config.settings.frontend_thread_connections.max(1))

@@ -25,8 +25,9 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::gateway::{REQUEST_ID, header_of};
+use crate::lanes::Lane;
 
-/// Calls in flight from one thread. A tenant's further calls wait their turn behind its own.
+/// Calls in flight from one thread, in each lane. A tenant's further calls wait their turn behind its own.
 pub(crate) const MAX_CALLS: usize = 64;
 const MAX_CALLS_PER_TENANT: usize = 4;
 const MAX_WAIT: Duration = Duration::from_secs(10);
@@ -52,15 +53,16 @@ const NOT_FORWARDED: [HeaderName; 7] = [
 ];
 
 type IsDeletion = bool;
+type Queue = (Principal, Lane, IsDeletion);
 type Channel = SendRequest<Full<Bytes>>;
 
 pub(crate) struct Proxy {
     controls: Vec<Rc<Control>>,
     next: Cell<usize>,
-    calls: Semaphore,
+    calls: [Semaphore; Lane::COUNT],
     outage: wire::Outage,
     /// Deletions have a queue of their own, so that a tenant can revoke a key that is flooding it with other calls.
-    turns: RefCell<FxHashMap<(Principal, IsDeletion), Weak<Semaphore>>>,
+    turns: RefCell<FxHashMap<Queue, Weak<Semaphore>>>,
 }
 
 struct Control {
@@ -89,7 +91,7 @@ impl Proxy {
         Self {
             controls: config.topology.addresses(Role::Control).into_iter().map(control).collect(),
             next: Cell::new(0),
-            calls: Semaphore::new(MAX_CALLS),
+            calls: std::array::from_fn(|_| Semaphore::new(MAX_CALLS)),
             outage: wire::Outage::default(),
             turns: RefCell::default(),
         }
@@ -106,7 +108,7 @@ impl Proxy {
     ) -> Result<Response<Bytes>, ApiError> {
         let arrived = Instant::now();
         let is_deletion = crate::route::is_deletion(request, &body);
-        let mut outgoing = forwarded(request)?.map(|()| Full::new(body));
+        let mut outgoing = forwarded(request)?.map(|()| Full::new(body.clone()));
         let headers = outgoing.headers_mut();
         headers.insert(PRINCIPAL_HEADER, principal.to_string().try_into().expect("a principal is ASCII"));
         // The front-end's own calls have no key.
@@ -125,7 +127,15 @@ impl Proxy {
         headers.extend(origin.try_into().ok().map(|origin| (HeaderName::from_static(ORIGIN_HEADER), origin)));
         headers.insert(REQUEST_ID, header_of(request_id));
 
-        let turns = self.turns_of(principal, is_deletion);
+        let header = |name| headers.get(name).and_then(|value| value.to_str().ok()).unwrap_or_default();
+        let lane = Lane::of(
+            request.method(),
+            request.path(),
+            header(model::SERVICE_HEADER),
+            header("x-amz-target"),
+            &body,
+        );
+        let turns = self.turns_of((principal, lane, is_deletion));
         // A tenant's rate slows its deletions down, and must not refuse those that wait behind them.
         let own_turn = if is_deletion { Some(turns.acquire().await) } else { None };
         let turn = async {
@@ -133,7 +143,7 @@ impl Proxy {
                 Some(turn) => turn,
                 None => turns.acquire().await,
             };
-            (own_turn, self.calls.acquire().await)
+            (own_turn, self.calls[lane as usize].acquire().await)
         };
         let _turn = timeout(MAX_WAIT, turn)
             .await
@@ -171,9 +181,9 @@ impl Proxy {
         }
     }
 
-    fn turns_of(&self, principal: Principal, is_deletion: IsDeletion) -> Rc<Semaphore> {
+    fn turns_of(&self, queue @ (principal, ..): Queue) -> Rc<Semaphore> {
         let mut all = self.turns.borrow_mut();
-        if let Some(turns) = all.get(&(principal, is_deletion)).and_then(Weak::upgrade) {
+        if let Some(turns) = all.get(&queue).and_then(Weak::upgrade) {
             return turns;
         }
         if all.len() == all.capacity() {
@@ -181,7 +191,7 @@ impl Proxy {
         }
         let most = if principal == Principal::Operator { MAX_CALLS / 2 } else { MAX_CALLS_PER_TENANT };
         let turns = Rc::new(Semaphore::new(most));
-        all.insert((principal, is_deletion), Rc::downgrade(&turns));
+        all.insert(queue, Rc::downgrade(&turns));
         turns
     }
 

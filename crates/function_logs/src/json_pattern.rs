@@ -6,6 +6,8 @@ use std::str::FromStr;
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::Value;
 
+use crate::quoted::split_quoted;
+
 const MAX_NESTING: usize = 16;
 /// Longer operators come before their prefixes.
 const COMPARISONS: [(&str, &[Ordering]); 6] = [
@@ -21,8 +23,29 @@ const COMPARISONS: [(&str, &[Ordering]); 6] = [
 pub enum JsonPattern {
     Any(Vec<Self>),
     All(Vec<Self>),
-    /// The field is named by a JSON pointer.
-    Field(String, Test),
+    Field(Vec<Step>, Test),
+}
+
+/// One part of a selector such as `$.seats[*].row`.
+#[derive(Clone, Debug)]
+pub enum Step {
+    /// Of an object's member, or the index of an array's.
+    Name(String),
+    Wildcard,
+}
+
+impl Step {
+    fn select<'a>(&self, parent: &'a Value) -> Vec<&'a Value> {
+        match (self, parent) {
+            (Self::Name(name), Value::Array(items)) => {
+                Vec::from_iter(name.parse().ok().and_then(|it: usize| items.get(it)))
+            }
+            (Self::Name(name), _) => Vec::from_iter(parent.get(name)),
+            (Self::Wildcard, Value::Array(items)) => items.iter().collect(),
+            (Self::Wildcard, Value::Object(members)) => members.values().collect(),
+            (Self::Wildcard, _) => Vec::new(),
+        }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -43,28 +66,45 @@ impl JsonPattern {
         match self {
             Self::Any(parts) => parts.iter().any(|part| part.holds_for(object)),
             Self::All(parts) => parts.iter().all(|part| part.holds_for(object)),
-            Self::Field(pointer, test) => match (object.pointer(pointer), test) {
-                (field, Test::Missing) => field.is_none(),
-                (field, Test::Is(value)) => field == Some(value),
-                (field, Test::Compare(accepted, operand)) => field
-                    .and_then(|field| compare(field, operand))
-                    .is_some_and(|order| accepted.contains(&order)),
-            },
+            Self::Field(steps, test) => {
+                let select =
+                    |fields: Vec<_>, step: &Step| fields.into_iter().flat_map(|it| step.select(it)).collect();
+                let fields = steps.iter().fold(vec![object], select);
+                match test {
+                    Test::Missing => fields.is_empty(),
+                    Test::Is(value) => fields.contains(&value),
+                    Test::Compare(accepted, operand) => fields
+                        .iter()
+                        .filter_map(|field| compare(field, operand))
+                        .any(|order| accepted.contains(&order)),
+                }
+            }
         }
     }
 }
 
-/// A `*` at either end of the operand stands for any text.
+/// A `*` in the operand stands for any text.
 fn compare(field: &Value, operand: &str) -> Option<Ordering> {
-    let Value::String(text) = field else { return field.as_f64()?.partial_cmp(&operand.parse().ok()?) };
-    let core = operand.trim_matches('*');
-    let is_match = match (operand.starts_with('*'), operand.ends_with('*')) {
-        (true, true) => text.contains(core),
-        (true, false) => text.ends_with(core),
-        (false, true) => text.starts_with(core),
-        (false, false) => false,
-    };
-    Some(if is_match { Ordering::Equal } else { text.as_str().cmp(operand) })
+    let as_text = |text: &str| if matches_glob(text, operand) { Ordering::Equal } else { text.cmp(operand) };
+    match field {
+        _ if operand == "*" => Some(Ordering::Equal),
+        Value::String(text) => Some(as_text(text)),
+        Value::Number(number) if !operand.contains('*') => match number.as_i128().zip(operand.parse().ok()) {
+            Some((exact, operand)) => Some(exact.cmp(&operand)),
+            None => number.as_f64()?.partial_cmp(&operand.parse().ok()?),
+        },
+        Value::Number(_) | Value::Bool(_) => Some(as_text(&field.to_string())),
+        _ => None,
+    }
+}
+
+fn matches_glob(text: &str, glob: &str) -> bool {
+    let Some((first, rest)) = glob.split_once('*') else { return text == glob };
+    let (middle, last) = rest.rsplit_once('*').unwrap_or(("", rest));
+    let inner = text.strip_prefix(first).and_then(|text| text.strip_suffix(last));
+    inner
+        .and_then(|inner| middle.split('*').try_fold(inner, |text, part| Some(text.split_once(part)?.1)))
+        .is_some()
 }
 
 impl FromStr for JsonPattern {
@@ -109,17 +149,42 @@ impl<'a> Parser<'a> {
             return self.expect(")").map(|()| inner);
         }
         self.expect("$")?;
-        let path = self.word()?.replace('~', "~0").replace('/', "~1");
-        Ok(JsonPattern::Field(path.replace(['.', '['], "/").replace(']', ""), self.test()?))
+        let mut steps = Vec::new();
+        while self.0.starts_with(['.', '[']) {
+            steps.push(self.step()?);
+        }
+        ensure!(!steps.is_empty(), "The pattern needs a field's name at '{}'", self.0);
+        Ok(JsonPattern::Field(steps, self.test()?))
+    }
+
+    fn step(&mut self) -> Result<Step> {
+        self.accept(".");
+        let is_bracketed = self.accept("[");
+        let step = match self.quoted()? {
+            Some(name) => Step::Name(name),
+            None => match self.bare_word(".[]")? {
+                "*" => Step::Wildcard,
+                name => {
+                    let is_served =
+                        if is_bracketed { name.parse::<usize>().is_ok() } else { !name.contains('*') };
+                    ensure!(is_served, "The selector '{name}' is not supported");
+                    Step::Name(name.into())
+                }
+            },
+        };
+        if is_bracketed {
+            self.expect("]")?;
+        }
+        Ok(step)
     }
 
     fn test(&mut self) -> Result<Test> {
         if let Some((_, accepted)) = COMPARISONS.iter().find(|(operator, _)| self.accept(operator)) {
-            let operand = self.word()?;
-            ensure!(!operand.starts_with('%'), "Regular expressions are not supported");
-            return Ok(Test::Compare(accepted, operand.into()));
+            ensure!(!self.accept("%"), "Regular expressions are not supported");
+            let operand = self.quoted()?.map_or_else(|| self.bare_word("").map(String::from), Ok)?;
+            return Ok(Test::Compare(accepted, operand));
         }
-        Ok(match (self.word()?, self.word()?) {
+        Ok(match (self.bare_word("")?, self.bare_word("")?) {
             ("NOT", "EXISTS") => Test::Missing,
             ("IS", "NULL") => Test::Is(Value::Null),
             ("IS", "TRUE") => Test::Is(true.into()),
@@ -128,14 +193,22 @@ impl<'a> Parser<'a> {
         })
     }
 
-    fn word(&mut self) -> Result<&'a str> {
-        let (word, rest) = if self.accept("\"") {
-            self.0.split_once('"').context("A quote in the pattern is not closed")?
-        } else {
-            let is_end = |letter: char| letter.is_whitespace() || "=!<>(){}&|".contains(letter);
-            let end = self.0.find(is_end).filter(|end| *end > 0);
-            self.0.split_at(end.with_context(|| format!("The pattern is incomplete at '{}'", self.0))?)
+    fn quoted(&mut self) -> Result<Option<String>> {
+        let Some(quote) = self.0.chars().next().filter(|it| matches!(it, '"' | '\'')) else {
+            return Ok(None);
         };
+        let (text, rest) = split_quoted(&self.0[1..], quote)?;
+        self.0 = rest;
+        Ok(Some(text))
+    }
+
+    /// It ends at a space, an operator, or one of `also_ends`.
+    fn bare_word(&mut self, also_ends: &str) -> Result<&'a str> {
+        let text = self.0.trim_start();
+        let is_end = |it: char| it.is_whitespace() || "=!<>(){}&|".contains(it) || also_ends.contains(it);
+        let end = text.find(is_end).filter(|end| *end > 0);
+        let (word, rest) =
+            text.split_at(end.with_context(|| format!("The pattern is incomplete at '{text}'"))?);
         self.0 = rest;
         Ok(word)
     }
@@ -154,6 +227,32 @@ impl<'a> Parser<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn wildcards_quoted_names_and_large_numbers_match_and_other_selectors_are_refused() {
+        let line =
+            r#"{"latency": 50, "tags": ["a", "b"], "a.b": 1, "id": 9007199254740992, "said": "a \"b\" c"}"#;
+        let matches =
+            |pattern: &str| format!("{{{pattern}}}").parse::<JsonPattern>().map(|it| it.matches(line)).ok();
+        for pattern in [
+            "$.latency = *",
+            "$.latency = 5*",
+            r#"$.tags[*] = "b""#,
+            "$.* = 50",
+            "$.['a.b'] = 1",
+            "$.id = 9007199254740992",
+            r#"$.said = "a \"b\" c""#,
+            "$.said = a*c",
+        ] {
+            assert_eq!(matches(pattern), Some(true), "{pattern}");
+        }
+        for pattern in ["$.id = 9007199254740993", "$.tags[*] = c", "$.other = *", "$.said = a*b"] {
+            assert_eq!(matches(pattern), Some(false), "{pattern}");
+        }
+        for pattern in ["$..id = 1", "$.tags[0:1] = a", "$.tags[-1] = b", "$.lat* = 50", "$latency = 50"] {
+            assert_eq!(matches(pattern), None, "{pattern}");
+        }
+    }
 
     #[test]
     fn fields_are_compared_as_in_cloudwatch() {

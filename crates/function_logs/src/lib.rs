@@ -18,6 +18,7 @@ mod migration;
 mod page;
 mod pattern;
 mod query;
+mod quoted;
 mod reader;
 mod retention;
 mod router;
@@ -36,7 +37,7 @@ mod witness;
 
 pub use page::{LogCursor, LogPage, StoredLine};
 pub use pattern::LogPattern;
-pub use query::LogQuery;
+pub use query::{GroupLimits, LogQuery};
 pub use service::LogService;
 pub use shard::Position;
 pub use sink::{LogSink, Registration};

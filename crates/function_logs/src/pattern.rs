@@ -2,9 +2,10 @@
 
 use std::str::FromStr;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 
 use crate::json_pattern::JsonPattern;
+use crate::quoted::split_quoted;
 
 /// A line matches if it has every plain term, no `-term`, and one `?term` if there are any.
 #[derive(Clone, Debug, Default)]
@@ -37,10 +38,7 @@ impl FromStr for LogPattern {
         if rest.starts_with('{') {
             return Ok(Self { json: Some(rest.parse()?), ..pattern });
         }
-        ensure!(
-            !rest.starts_with(['[', '%']),
-            "Regular expressions and space-delimited patterns are not supported"
-        );
+        ensure!(!rest.starts_with('['), "Space-delimited patterns are not supported");
         while !rest.is_empty() {
             let (terms, text) = match rest.split_at_checked(1) {
                 Some(("-", text)) => (&mut pattern.none, text),
@@ -48,10 +46,15 @@ impl FromStr for LogPattern {
                 _ => (&mut pattern.all, rest),
             };
             let (term, after) = match text.strip_prefix('"') {
-                Some(quoted) => quoted.split_once('"').context("A quote in the pattern is not closed")?,
-                None => text.split_once(char::is_whitespace).unwrap_or((text, "")),
+                Some(quoted) => split_quoted(quoted, '"')?,
+                None => {
+                    let (term, after) = text.split_once(char::is_whitespace).unwrap_or((text, ""));
+                    ensure!(!term.starts_with('%'), "Regular expressions are not supported");
+                    ensure!(!term.starts_with('{'), "A JSON pattern can't be combined with terms");
+                    (term.to_owned(), after)
+                }
             };
-            terms.extend(Some(term.to_owned()).filter(|term| !term.trim().is_empty()));
+            terms.extend(Some(term).filter(|term| !term.trim().is_empty()));
             rest = after.trim_start();
         }
         Ok(pattern)
@@ -61,6 +64,15 @@ impl FromStr for LogPattern {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn quotes_can_be_escaped_and_what_is_not_served_is_refused_anywhere() {
+        let pattern: LogPattern = r#""\"level\":\"ERROR\"""#.parse().unwrap();
+        assert!(pattern.matches(r#"{"level":"ERROR"}"#) && !pattern.matches(r#"{"level":"INFO"}"#));
+        for pattern in ["level %ERR.R%", "?%a% ?b", "error { $.a = 1 }"] {
+            assert!(pattern.parse::<LogPattern>().is_err(), "{pattern}");
+        }
+    }
 
     #[test]
     fn terms_combine_as_in_cloudwatch() {

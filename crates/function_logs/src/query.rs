@@ -1,8 +1,10 @@
 //! Which lines a read wants.
 
+use std::collections::BTreeMap;
+
 use anyhow::Result;
 use memchr::memmem;
-use model::{LogContent, LogEntry, LogId, LogLine, RequestId, stream_name};
+use model::{LogContent, LogEntry, LogGroupTag, LogId, LogLine, LogStream, RequestId, Since, stream_name};
 use serde::{Deserialize, Serialize};
 
 use crate::batch::{Batch, Times};
@@ -31,6 +33,29 @@ pub struct LogQuery {
     pub cursor: Option<LogCursor>,
     /// For following a log: leaves out what had been stored by then.
     pub arrived_since: Position,
+    #[serde(default, with = "Since::<11>")]
+    pub groups: GroupLimits,
+}
+
+/// The time of the oldest line that is wanted of each log group, in Unix milliseconds.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct GroupLimits {
+    pub tagged: BTreeMap<LogGroupTag, u64>,
+    /// For streams with any other tag.
+    pub others: u64,
+    pub untagged: u64,
+    /// For the lines that are in no stream.
+    pub notices: u64,
+}
+
+impl GroupLimits {
+    pub(crate) fn oldest_of(&self, stream: Option<LogStream>) -> u64 {
+        match stream.map(LogStream::group) {
+            Some(Some(tag)) => self.tagged.get(&tag).copied().unwrap_or(self.others),
+            Some(None) => self.untagged,
+            None => self.notices,
+        }
+    }
 }
 
 /// A query, ready to be applied.
@@ -88,6 +113,7 @@ impl Filter {
 
     fn matches(&self, line: &LogLine) -> bool {
         (self.times.first_ms..=self.times.last_ms).contains(&line.unix_ms)
+            && line.unix_ms >= self.query.groups.oldest_of(line.stream)
             && (self.pattern.is_empty() || self.pattern.matches(&line.lambda_text()))
             && (self.search.is_empty() || self.is_found_in(line))
     }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Destination, FunctionPatterns, OnlyInRecords, Provenance, Tags, Version};
+use crate::{Destination, FunctionPatterns, OnlyInRecords, Provenance, Since, Tags, Version};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(default)]
@@ -25,9 +25,21 @@ pub struct Integrations {
     /// Its role has been created in this account. No other role reads the account's secrets, so with any other the function's
     /// SDKs are left to call AWS for theirs.
     pub has_created_role: bool,
-    /// Unless it is `/aws/lambda/NAME`.
-    #[serde(with = "OnlyInRecords")]
+    /// Unless it is `/aws/lambda/NAME`. It is empty if the version came from a node too old to send it.
+    #[serde(serialize_with = "Since::<11>::serialize", deserialize_with = "empty_unless_sent")]
     pub log_group: Option<String>,
+}
+
+fn empty_unless_sent<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Option<String>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(transparent)]
+    struct Sent(Option<String>);
+    impl Default for Sent {
+        fn default() -> Self {
+            Self(Some(String::new()))
+        }
+    }
+    Since::<11>::deserialize(from).map(|Sent(name)| name)
 }
 
 /// As Lambda's API gives it.

@@ -14,6 +14,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use model::NodeConfig;
 
 use crate::compaction::{Round, split_by_hour};
+use crate::lineage::{Relation, relate};
 use crate::manifest::{Entry, Manifest, StoredManifest};
 use crate::row::{Resolution, Shard};
 use crate::store::{Folder, Store};
@@ -86,23 +87,23 @@ impl HistoryBackup {
     /// If it is cut short, run it again. `old_seal` is that of the cluster that was saved.
     pub async fn restore(&self, manifests: &[u8], old_seal: &Seal) -> Result<()> {
         for (shard, saved) in self.wanted(manifests).await? {
-            if shard == Shard::BOOKS {
-                self.merge(shard, &saved, old_seal).await?;
-                continue;
-            }
-            let manifest = self.put_tables(shard, saved, old_seal).await?;
-            let last = manifest.entries.iter().map(|it| it.table.epoch).fold(manifest.origin, u64::max);
-            // A second attempt must not write the same key.
-            self.store.put_manifest(shard, last + rand::random_range(1..1 << 24), manifest).await?;
+            self.merge(shard, &saved, old_seal).await?;
         }
         Ok(())
     }
 
-    /// For a shard that the new cluster has already written to. A round stands if no other has begun by its end.
+    /// Control nodes may be compacting the shard. A round stands if no other has begun by its end.
     async fn merge(&self, shard: Shard, saved: &Manifest, old_seal: &Seal) -> Result<()> {
         let attempt = async || {
             let mut round = Round::begin(&self.store, shard).await?;
-            round.adopt(self.put_tables(shard, saved.clone(), old_seal).await?);
+            let Some(present) = round.parent() else { return round.finish().await.map(|_| false) };
+            let relation = self.relate(shard, saved, present)?;
+            if matches!(relation, Relation::Newer | Relation::Diverged) {
+                round.clear();
+            }
+            if relation != Relation::Contained {
+                round.adopt(self.put_tables(shard, round.epoch, saved.clone(), old_seal).await?);
+            }
             let (epoch, is_done) = (round.epoch, !round.finish().await?);
             anyhow::Ok(is_done && self.store.epochs(shard, Folder::Claims).await?.last() == Some(&epoch))
         };
@@ -116,9 +117,15 @@ impl HistoryBackup {
         }
     }
 
-    async fn put_tables(&self, shard: Shard, mut manifest: Manifest, old_seal: &Seal) -> Result<Manifest> {
+    async fn put_tables(
+        &self,
+        shard: Shard,
+        epoch: u64,
+        mut manifest: Manifest,
+        old_seal: &Seal,
+    ) -> Result<Manifest> {
         let put = async |entry: &mut Entry| {
-            let whole = self.read(entry.table, old_seal)?;
+            let whole = self.read_for(epoch, entry.table, old_seal)?;
             entry.table = self.store.put(shard, Folder::Tables, &whole).await?;
             anyhow::Ok(())
         };
@@ -130,30 +137,48 @@ impl HistoryBackup {
         Ok(manifest)
     }
 
-    /// Leaves out the shards that the bucket has, as it does if only etcd was lost.
+    /// The shards of which the bucket lacks some of the backup's counts, in the order in which to restore them.
     async fn wanted(&self, manifests: &[u8]) -> Result<Vec<(Shard, Manifest)>> {
         let mut wanted = Vec::new();
         for (shard, StoredManifest::V1(saved)) in Shard::all().zip(postcard::from_bytes::<Vec<_>>(manifests)?)
         {
-            if !saved.entries.is_empty() && !self.has(shard, &saved).await? {
-                wanted.push((shard, saved));
+            if saved.entries.is_empty() {
+                continue;
+            }
+            match self.relate(shard, &saved, &self.store.snapshot(shard).await?.manifest)? {
+                Relation::Contained => {}
+                // The books must be those of the history whose counts are kept.
+                Relation::Diverged if wanted.is_empty() => {}
+                _ => wanted.push((shard, saved)),
             }
         }
+        // The books go first, so that a restore that was cut short comes to the same decision.
+        wanted.reverse();
         Ok(wanted)
     }
 
-    async fn has(&self, shard: Shard, saved: &Manifest) -> Result<bool> {
-        let has_any = !self.store.epochs(shard, Folder::Manifests).await?.is_empty();
-        Ok(has_any
-            && (shard != Shard::BOOKS || self.store.snapshot(shard).await?.manifest.origin == saved.origin))
+    /// Only the books may have diverged, as they do whenever a cluster runs. They hold no tenant's counts.
+    fn relate(&self, shard: Shard, saved: &Manifest, present: &Manifest) -> Result<Relation> {
+        let relation = relate(saved, present, (self.store.clock)());
+        ensure!(
+            relation != Relation::Diverged || shard == Shard::BOOKS,
+            "the bucket's history shares counts with the backup's, and each may have others, so they can't be added up. \
+             To take the backup's, first move usage/ out of {} while the control nodes are stopped",
+            self.store.bucket.location()
+        );
+        Ok(relation)
     }
 
-    /// Checks every part, and gives the table with this cluster's seal.
     fn read(&self, table: Table, seal: &Seal) -> Result<WholeTable> {
+        self.read_for(table.epoch, table, seal)
+    }
+
+    /// Checks every part, and gives the table as this cluster's round of `epoch` would write it.
+    fn read_for(&self, epoch: u64, table: Table, seal: &Seal) -> Result<WholeTable> {
         let read = || {
             let contents = fs::read(self.path_of(table))?;
             ensure!(contents.len() as u64 == table.bytes, "it is damaged");
-            WholeTable { table, contents: contents.into() }.reseal(seal, &self.store.seal)
+            WholeTable { table, contents: contents.into() }.reseal(seal, &self.store.seal, epoch)
         };
         read().with_context(|| format!("reading {}", self.path_of(table).display()))
     }

@@ -15,7 +15,6 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
 
 use crate::manifest::{Entry, Ledger, Manifest};
-use crate::messages::BatchId;
 use crate::row::{self, Resolution, Row, Shard};
 use crate::store::{Folder, Snapshot, Store};
 use crate::table::{Cursor, Table, WholeTable, Writer};
@@ -23,6 +22,11 @@ use crate::tuning::{COMPACTION_INTERVAL, FETCHES_AT_ONCE, INTAKE_PER_ROUND, SHAR
 
 /// An epoch's low bits are random, so that two nodes never choose the same one.
 const TIE_BREAK_BITS: u32 = 28;
+
+/// When the round of this epoch began, in Unix seconds.
+pub fn time_of(epoch: u64) -> u64 {
+    epoch >> TIE_BREAK_BITS
+}
 
 /// The shards are dealt to the control nodes, of which this is number `place` of `nodes`. A node stands in for
 /// another once a shard that has work has had no new manifest for some intervals.
@@ -75,12 +79,20 @@ impl Round {
         Ok(Self { store: store.clone(), shard, epoch, now, parent, listed, entries })
     }
 
-    /// Takes in the tables of another history, which are in the bucket, unless an earlier round has.
+    /// `None` in a shard's first round, which must write no table.
+    pub fn parent(&self) -> Option<&Manifest> {
+        (self.parent.epoch > 0).then_some(&self.parent.manifest)
+    }
+
+    /// Drops all but the intake that has yet to be absorbed.
+    pub fn clear(&mut self) {
+        (self.entries, self.parent.manifest.ledger) = Default::default();
+    }
+
+    /// Takes in another history, whose tables are in the bucket.
     pub fn adopt(&mut self, other: Manifest) {
-        let never_expires = u64::MAX / 2;
-        if self.parent.manifest.ledger.insert(BatchId { source: other.origin, serial: 0 }, never_expires) {
-            self.entries.extend(other.entries);
-        }
+        self.parent.manifest.note_restore(&other, self.now);
+        self.entries.extend(other.entries);
     }
 
     /// Returns whether intake is left that another round should take at once.

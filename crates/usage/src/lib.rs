@@ -8,6 +8,7 @@ mod backup;
 mod compaction;
 mod counts;
 mod intake;
+mod lineage;
 mod manifest;
 mod messages;
 mod reader;
@@ -24,6 +25,7 @@ mod table;
 #[cfg(test)]
 mod tests;
 mod tuning;
+mod watermarks;
 
 pub use backup::HistoryBackup;
 pub use counts::Counts;
@@ -33,3 +35,4 @@ pub use reporter::{Reporter, hurry};
 pub use row::{Resolution, Series};
 pub use service::UsageService;
 pub use summary::{Periods, Query, Scope, Summaries};
+pub use watermarks::LeaseAges;

@@ -55,6 +55,16 @@ pub struct Ledger(BTreeMap<u64, (Serials, u64)>);
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Serials(Vec<Range<u64>>);
 
+impl Serials {
+    fn covers(&self, wanted: &Range<u64>) -> bool {
+        self.0.iter().any(|own| own.start <= wanted.start && wanted.end <= own.end)
+    }
+
+    fn overlaps(&self, other: &Self) -> bool {
+        self.0.iter().any(|own| other.0.iter().any(|it| own.start < it.end && it.start < own.end))
+    }
+}
+
 impl Ledger {
     /// Returns whether the batch is new.
     pub fn insert(&mut self, BatchId { source, serial }: BatchId, now: u64) -> bool {
@@ -66,6 +76,35 @@ impl Ledger {
             (*stored, *heard) = (serials.into_iter().collect(), now);
         }
         is_new
+    }
+
+    pub fn contains(&self, BatchId { source, serial }: BatchId) -> bool {
+        self.0.get(&source).is_some_and(|(serials, _)| serials.covers(&(serial..serial + 1)))
+    }
+
+    pub fn last_serial(&self, source: u64) -> Option<u64> {
+        self.0.get(&source)?.0.0.last().map(|serials| serials.end - 1)
+    }
+
+    pub fn overlaps(&self, other: &Self) -> bool {
+        self.0.iter().any(|(source, (own, _))| other.0.get(source).is_some_and(|(it, _)| it.overlaps(own)))
+    }
+
+    /// When each source was last heard that has a batch here which `other` lacks.
+    pub fn lacking_in(&self, other: &Self) -> impl Iterator<Item = u64> {
+        self.0.iter().filter_map(|(source, (own, heard))| {
+            let has_all =
+                other.0.get(source).is_some_and(|(it, _)| own.0.iter().all(|range| it.covers(range)));
+            (!has_all).then_some(*heard)
+        })
+    }
+
+    pub fn extend(&mut self, other: &Self, now: u64) {
+        for (source, (Serials(added), last)) in &other.0 {
+            let (Serials(stored), heard) = self.0.entry(*source).or_default();
+            *stored = RangeSet::from_iter(stored.iter().chain(added).cloned()).into_iter().collect();
+            *heard = now.max(*last).max(*heard);
+        }
     }
 
     pub fn expire(&mut self, now: u64) {

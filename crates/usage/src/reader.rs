@@ -11,7 +11,7 @@ use model::TenantId;
 use smol_str::SmolStr;
 
 use crate::counts::Counts;
-use crate::manifest::Entry;
+use crate::manifest::{Entry, Ledger};
 use crate::row::{self, Resolution, Row, Samples, Series, Shard};
 use crate::slice::Slice;
 use crate::store::{Folder, Store};
@@ -156,13 +156,15 @@ impl Store {
         take: impl Fn(&mut T, &[Row]) -> Result<()> + Send + Sync + 'static,
     ) -> Result<T> {
         let (take, _turn) = (Arc::new(take), self.reads.acquire().await?);
-        for _ in 1..READ_ATTEMPTS {
-            match self.try_fold(&selection, empty.clone(), take.clone()).await {
-                Err(error) if !error.is::<bucket::Error>() && !error.is::<TooLarge>() => {}
-                outcome => return outcome,
-            }
-        }
-        self.try_fold(&selection, empty, take).await
+        let selection = &selection;
+        with_retries(move || self.try_fold(selection, empty.clone(), take.clone())).await
+    }
+
+    /// With the batches that are only in the intake so far.
+    pub async fn whole_ledger(self: &Arc<Self>, shard: Shard) -> Result<Ledger> {
+        let (nothing, _turn) =
+            (Selection::of(shard.bookkeeper(), None, 0..0, Resolution::Minute), self.reads.acquire().await?);
+        Ok(with_retries(|| self.windows(&nothing)).await?.0)
     }
 
     async fn try_fold<T: Send + 'static>(
@@ -178,7 +180,7 @@ impl Store {
             }
             anyhow::Ok((tables, intake))
         };
-        let mut windows = self.windows(selection).await?.into_iter();
+        let mut windows = self.windows(selection).await?.1.into_iter();
         loop {
             let next = try_join_all(windows.by_ref().take(FETCHES_AT_ONCE).map(&open_window)).await?;
             if next.is_empty() {
@@ -190,8 +192,11 @@ impl Store {
         }
     }
 
-    /// Each window's tables, and its rows that are only in the intake so far.
-    async fn windows(self: &Arc<Self>, selection: &Selection) -> Result<Vec<(Vec<Entry>, Vec<Row>)>> {
+    /// The whole ledger. Then each window's tables, and its rows that are only in the intake so far.
+    async fn windows(
+        self: &Arc<Self>,
+        selection: &Selection,
+    ) -> Result<(Ledger, Vec<(Vec<Entry>, Vec<Row>)>)> {
         let mut snapshot = self.snapshot(selection.shard).await?;
         let (mut windows, mut bytes) = (BTreeMap::<(Resolution, u64), (Vec<Entry>, Vec<Row>)>::new(), 0);
         for tables in Vec::from_iter(snapshot.unabsorbed()).chunks(FETCHES_AT_ONCE) {
@@ -217,7 +222,7 @@ impl Store {
                 windows.entry((entry.resolution, entry.window.start)).or_default().0.push(entry);
             }
         }
-        Ok(windows.into_values().collect())
+        Ok((snapshot.manifest.ledger, windows.into_values().collect()))
     }
 
     async fn fold_window<T: Send + 'static>(
@@ -316,6 +321,17 @@ impl Store {
         }
         Ok(rows)
     }
+}
+
+/// Compaction may delete an object under a read.
+async fn with_retries<T, F: Future<Output = Result<T>>>(mut read: impl FnMut() -> F) -> Result<T> {
+    for _ in 1..READ_ATTEMPTS {
+        match read().await {
+            Err(error) if !error.is::<bucket::Error>() && !error.is::<TooLarge>() => {}
+            outcome => return outcome,
+        }
+    }
+    read().await
 }
 
 fn rolled_up_as(entry: &Entry) -> Option<Resolution> {

@@ -71,6 +71,10 @@ pub fn is_posting(Series { tenant, function, qualifier, version }: &Series) -> b
         && version.is_none()
 }
 
+pub fn is_nodes_debit(Row { series, counts, .. }: &Row) -> bool {
+    is_posting(series) && series.function == NODES && counts.invocations > 0
+}
+
 impl Store {
     /// The times at which nodes had counts that may belong to this range and these shards, and that the bucket lacks.
     pub async fn gaps(self: &Arc<Self>, shards: Vec<Shard>, range: Range<u64>) -> Result<Vec<Range<u64>>> {

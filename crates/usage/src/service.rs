@@ -9,6 +9,7 @@ use bucket::Bucket;
 use catalog::Mirror;
 use catalog::seal::Seal;
 use model::{Catalog, MAX_CLOCK_SKEW_MS, NodeConfig, Qualifier, Role, TenantId};
+use rangemap::RangeSet;
 use tokio::sync::mpsc;
 use tokio::task::spawn_local;
 
@@ -18,18 +19,26 @@ use crate::reconciliation::is_posting;
 use crate::reporter::LIMITS;
 use crate::row::{Resolution, Series, Shard};
 use crate::store::{Clock, Store};
-use crate::tuning::{MAX_SHIPMENTS, SHARDS, SHIPMENT_ROWS};
+use crate::tuning::{LONGEST_RUN_S, MAX_SHIPMENTS, SHARDS, SHIPMENT_ROWS, WATERMARKS_SINCE};
+use crate::watermarks::{LeaseAges, Reporters};
 use crate::{Counts, Query, Summaries, TenantUsage, compaction};
 
 #[derive(Clone)]
 pub struct UsageService {
     store: Arc<Store>,
     links: mpsc::Sender<wire::Stream>,
+    reporters: Arc<Reporters>,
 }
 
 impl UsageService {
     /// Returns at once, whether or not the bucket is up. `clock` gives Unix seconds.
-    pub fn start(config: &NodeConfig, bucket: Bucket, clock: Clock, mirror: Mirror) -> Result<Self> {
+    pub fn start(
+        config: &NodeConfig,
+        bucket: Bucket,
+        clock: Clock,
+        mirror: Mirror,
+        lease_ages: LeaseAges,
+    ) -> Result<Self> {
         let store = Store::new(bucket, Seal::load(&config.credentials_dir)?, clock);
         let controls: Vec<_> = config.topology.with_role(Role::Control).collect();
         let place = controls.iter().position(|node| node.name == config.node.name).unwrap_or(0);
@@ -44,7 +53,11 @@ impl UsageService {
                 }
             })
         })?;
-        Ok(Self { store, links })
+        let names = |role| config.topology.with_role(role).map(|node| node.name.clone());
+        let (workers, others) = (names(Role::Worker), names(Role::Frontend).chain(names(Role::Dispatcher)));
+        let reporters =
+            Arc::new(Reporters { workers: workers.collect(), others: others.collect(), lease_ages });
+        Ok(Self { store, links, reporters })
     }
 
     /// Takes a connection that was made by [`wire::connect_for_usage`].
@@ -71,7 +84,13 @@ impl UsageService {
     /// The times from which counts are missing that may belong to this range, and to this tenant or else to any.
     pub async fn gaps(&self, tenant: Option<TenantId>, range: Range<u64>) -> Result<Vec<Range<u64>>> {
         let shards = Shard::of_tenants().filter(|shard| tenant.is_none_or(|it| Shard::of(it) == *shard));
-        self.store.gaps(shards.collect(), range).await
+        let mut gaps = RangeSet::from_iter(self.store.gaps(shards.collect(), range.clone()).await?);
+        if wire::cluster_version() >= WATERMARKS_SINCE {
+            let overdue = self.store.overdue(&self.reporters).await?.into_iter();
+            // A run is counted in the minute in which it began.
+            gaps.extend(overdue.filter(|it| it.start < range.end + LONGEST_RUN_S && range.start < it.end));
+        }
+        Ok(gaps.into_iter().collect())
     }
 
     /// Every tenant's totals, without durations or concurrency.
@@ -81,7 +100,7 @@ impl UsageService {
 }
 
 async fn serve_link(stream: wire::Stream, store: Arc<Store>, intake: Intake, mirror: Mirror) {
-    let needs_proof = stream.peer().role == Role::Worker;
+    let (node, needs_proof) = (stream.peer().name.clone(), stream.peer().role == Role::Worker);
     let (sender, mut receiver) = wire::link::<Receipt, Shipment>(stream, LIMITS);
     while let Ok(Shipment(mut batches)) = receiver.recv().await {
         let rows = || batches.iter().flat_map(|batch| &batch.rows).map(|(row, _)| row);
@@ -98,6 +117,7 @@ async fn serve_link(stream: wire::Stream, store: Arc<Store>, intake: Intake, mir
         }
         batches.iter_mut().for_each(|batch| vet(batch, &catalog, needs_proof, (store.clock)()));
         drop(catalog);
+        batches.extend(store.watermark(&node, &batches));
         sender.send(&intake.store(Shipment(batches)).await);
     }
 }

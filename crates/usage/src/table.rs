@@ -19,7 +19,7 @@ use crate::tuning::BLOCK_BYTES;
 pub struct Table {
     /// Of the round of compaction that wrote it. For intake, the time.
     pub epoch: u64,
-    id: u64,
+    pub id: u64,
     index_at: u64,
     pub bytes: u64,
     /// See [`bucket::Bucket::put_unique`].
@@ -187,16 +187,16 @@ impl WholeTable {
         Ok(Cursor { whole: self, cipher, batches, blocks: blocks.into_iter(), rows: Default::default() })
     }
 
-    /// The same table for another cluster. Sealing keeps each part's length, so the index stays true.
-    pub fn reseal(self, old: &Seal, new: &Seal) -> Result<Self> {
+    /// The same table for another cluster and epoch. Sealing keeps each part's length, so the index stays true.
+    pub fn reseal(self, old: &Seal, new: &Seal, epoch: u64) -> Result<Self> {
         let (table, mut contents) = (self.table, Vec::new());
-        let (old, new) = (table.cipher(old), table.cipher(new));
+        let (old, new) = (table.cipher(old), Table { epoch, ..table }.cipher(new));
         let blocks = old.index(table, self.part(&table.index_range())?)?.blocks;
         for range in blocks.into_iter().map(|block| block.range).chain([table.index_range()]) {
             let offset = range.start.to_string();
             contents.extend(new.0.seal(&offset, old.0.open(&offset, self.part(&range)?)?));
         }
-        Ok(Self { table, contents: contents.into() })
+        Ok(Self { table: Table { epoch, ..table }, contents: contents.into() })
     }
 
     fn part(&self, range: &Range<u64>) -> Result<&[u8]> {

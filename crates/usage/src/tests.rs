@@ -1,5 +1,8 @@
 //! The store, on a folder and with a clock that the tests set.
 
+mod faults;
+mod restores;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::PathBuf;
@@ -20,6 +23,7 @@ use crate::row::Shard;
 use crate::spool::{Numbering, Unsent};
 use crate::store::Store;
 use crate::tuning::{MAX_PENDING_ROWS, MAX_REFUSED_SERIES};
+use crate::watermarks::Reporters;
 use crate::{Counts, HistoryBackup, Periods, Query, Run, Scope, Summaries, TooLarge};
 
 const HOUR: u64 = 3600;
@@ -543,4 +547,33 @@ async fn whichever_of_a_nodes_batches_the_bucket_loses_there_is_a_gap_until_they
         cluster.send(&Shipment(hidden)).await;
         assert_eq!(cluster.gaps(SHOP, 0..5).await, [], "{lost:b}");
     }
+}
+
+#[tokio::test]
+async fn minutes_are_overdue_while_every_node_is_silent_or_a_worker_that_has_had_leases_is() {
+    let (cluster, mut worker, mut frontend) = (Cluster::new(), Worker::new(), Worker::new());
+    let send = async |name, Shipment(mut batches)| {
+        batches.extend(cluster.store.watermark(name, &batches));
+        cluster.send(&Shipment(batches)).await;
+    };
+    let overdue = async |lease_age| {
+        let lease_ages =
+            Box::new(move || Box::pin(async move { [("worker".to_owned(), lease_age)].into() }) as _);
+        let reporters =
+            Reporters { workers: vec!["worker".into()], others: vec!["frontend".into()], lease_ages };
+        let overdue = cluster.another_node().overdue(&reporters).await.unwrap();
+        Vec::from_iter(overdue.iter().map(|it| ((it.start - START) / 60, (it.end - START) / 60)))
+    };
+    send("worker", worker.report(1, true)).await;
+    send("frontend", frontend.report(2, true)).await;
+    cluster.compact().await;
+    cluster.set_time(START + 10 * 60 + 30);
+    assert_eq!(overdue(HOUR).await, [(2, 10)]);
+
+    send("frontend", frontend.report(10, true)).await;
+    assert_eq!(overdue(HOUR).await, []);
+    assert_eq!(overdue(5 * 60).await, [(1, 6)]);
+
+    send("worker", worker.report(10, true)).await;
+    assert_eq!(overdue(0).await, []);
 }

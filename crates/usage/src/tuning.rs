@@ -21,6 +21,8 @@ pub const SHIPMENT_ROWS: usize = 20_000;
 /// Older control nodes would drop postings, so nodes make them only from this cluster version on. They look for it this often.
 pub const POSTINGS_SINCE: ProtocolVersion = ProtocolVersion(10);
 pub const VERSION_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// Older control nodes record no watermarks, so they are believed only from this cluster version on.
+pub const WATERMARKS_SINCE: ProtocolVersion = ProtocolVersion(11);
 /// Counts that have not arrived this long after their minute are reported as missing.
 pub const OVERDUE_AFTER_S: u64 = 30;
 /// Beyond this many unsent rows, a node keeps new counts only by tenant and hour.

@@ -1,9 +1,10 @@
 //! Backups of tenants, their keys, functions, code and history, and of added runtimes. Queued events and logs are left out.
 //!
-//! A backup is a zip whose `records.json` has etcd's records as of one revision, still sealed. The uploads that they name
+//! A backup is a zip that has etcd's records as of one revision, still sealed. The uploads that they name
 //! are in a [`CodeFolder`], or, up to release 0.1, in the zip itself. Bytecode is left out, and compiled again after a restore.
 
 mod code_folder;
+mod origin;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, HashMap};
@@ -28,9 +29,18 @@ use zip::{ZipArchive, ZipWriter};
 
 use self::code_folder::BLOBS_AT_ONCE;
 pub use self::code_folder::CodeFolder;
-use crate::CodeStore;
+use self::origin::{Origin, check_region};
+use crate::{CodeStore, inheritance};
 
+/// Releases up to 0.3 restore whatever is in this file, and check no version.
 const RECORDS_FILE: &str = "records.json";
+/// From this cluster version on, the records are in the second file, and the first has only an error for those releases.
+const VERSIONED_SINCE: ProtocolVersion = ProtocolVersion(11);
+const VERSIONED_RECORDS_FILE: &str = "catalog.json";
+/// Backups up to release 0.3 lack it.
+const ORIGIN_FILE: &str = "origin.json";
+/// The record in etcd that says which backup has been restored. No catalog holds it.
+const RESTORED_PATH: &str = "restored";
 /// Backups of release 0.1 lack it.
 const HISTORY_FILE: &str = "history";
 /// Well within what etcd takes in one transaction.
@@ -53,7 +63,14 @@ pub async fn save(
     let mut archive = ZipWriter::new(file);
     let text: BTreeMap<_, _> =
         records.iter().map(|(key, value)| (key, BASE64_STANDARD.encode(value))).collect();
+    let origin = Origin { cluster_version: catalog.version, region: config.topology.region.clone() };
+    archive.start_file(ORIGIN_FILE, SimpleFileOptions::default())?;
+    serde_json::to_writer(&mut archive, &origin)?;
     archive.start_file(RECORDS_FILE, SimpleFileOptions::default().large_file(true))?;
+    if catalog.version >= VERSIONED_SINCE {
+        serde_json::to_writer(&mut archive, "this backup needs a newer release")?;
+        archive.start_file(VERSIONED_RECORDS_FILE, SimpleFileOptions::default().large_file(true))?;
+    }
     archive.write_all(&serde_json::to_vec(&text)?)?;
     let copied = folder.fill(&store, catalog.uploads().collect()).await;
     let copied = copied.with_context(|| format!("copying code to {}", folder.0.display()))?;
@@ -71,7 +88,14 @@ pub fn verify(config: &NodeConfig, file: impl Read + Seek) -> Result<()> {
     read_backup(&mut ZipArchive::new(file)?, &Seal::load(&config.credentials_dir)?).map(drop)
 }
 
-/// Fills a cluster that has no tenants, and returns what the backup held. If it is cut short, run it again.
+/// What a backup held.
+pub enum Restored {
+    Now(Catalog),
+    /// The same restore had finished before, so nothing was changed.
+    Earlier(Catalog),
+}
+
+/// Fills a cluster that has no tenants. If it is cut short, run it again.
 /// `old_seal_key` is that of the cluster that was saved, and `operator` is the key that is to run this one.
 pub async fn restore(
     config: &NodeConfig,
@@ -80,10 +104,15 @@ pub async fn restore(
     old_seal_key: &Path,
     operator: &KeyPair,
     with_history: bool,
-) -> Result<Catalog> {
+) -> Result<Restored> {
     let mut archive = ZipArchive::new(file).context("this is not a backup")?;
+    let origin =
+        read_optional(&mut archive, ORIGIN_FILE)?.map(|json| serde_json::from_slice::<Origin>(&json));
+    let origin = origin.transpose().context("this backup is damaged, or needs a newer release")?;
+    origin.iter().try_for_each(Origin::check_version)?;
     let old_seal = Seal::from_file(old_seal_key)?;
     let (records, saved) = read_backup(&mut archive, &old_seal)?;
+    check_region(config, origin, &saved)?;
     let highest_partition = |account: &Arc<Account>| {
         let last = account.left_behind().map(|runs| runs.partition);
         account.tenant.partition.max(account.home()).max(last.unwrap_or_default())
@@ -99,18 +128,25 @@ pub async fn restore(
 
     let (etcd, store) = (Etcd::connect(config).await?, CodeStore::connect(config)?);
     let history = HistoryBackup::new(config, &folder.0)?;
-    let manifests = archive
-        .index_for_name(HISTORY_FILE)
-        .filter(|_| with_history)
-        .map(|_| read_entry(&mut archive, HISTORY_FILE))
-        .transpose()?;
+    let manifests = if with_history { read_optional(&mut archive, HISTORY_FILE)? } else { None };
+    let restored_key = layout::with_checksum(RESTORED_PATH);
+    let identity = serde_json::to_vec(&(fingerprint(&records), manifests.as_deref().map(crc32c::crc32c)))?;
+    let (present, catalog) = read_all(&etcd).await?;
+    if let Some(mark) = present.get(&restored_key)
+        && etcd.seal.open(&restored_key, mark)? == identity
+        && !catalog.is_being_restored
+        && catalog.tenants().next().is_some()
+    {
+        return Ok(Restored::Earlier(saved));
+    }
+    drop((present, catalog));
     let code = SavedCode { archive: archive.into(), folder, store: &store, names: code_in(&saved) };
     // All of it is checked first, so that a restore does not begin what it can't finish.
     code.for_each(async |_, _| Ok(())).await?;
     if let Some(manifests) = &manifests {
         let checked = history.check(manifests, &old_seal).await;
         checked.context(
-            "some of the backup's history is missing; give its folder with --code, or pass --without-history",
+            "the backup's history can't be restored; if files are missing give their folder with --code, or else pass --without-history",
         )?;
     }
     let mut restore = Restore::begin(&etcd, &records).await?;
@@ -154,8 +190,9 @@ pub async fn restore(
         restore.next.set_access_key(id, None);
     }
     restore.write().await?;
-    restore.finish().await?;
-    Ok(saved)
+    inheritance::forget(store.bucket()?).await?;
+    restore.finish(&restored_key, identity).await?;
+    Ok(Restored::Now(saved))
 }
 
 /// Access keys and domains go last, so that nobody sees half of a tenant's functions.
@@ -255,8 +292,8 @@ struct Restore<'a> {
 
 impl<'a> Restore<'a> {
     async fn begin(etcd: &'a Etcd, backup: &Records) -> Result<Self> {
-        let fingerprint = backup.values().fold(0, |sum, value| crc32c::crc32c_append(sum, value));
-        let (present, Catalog { revision, accounts, .. }) = read_all(etcd).await?;
+        let (present, catalog) = read_all(etcd).await?;
+        let (fingerprint, revision) = (fingerprint(backup), catalog.revision);
         let mut restore =
             Self { etcd, fingerprint, revision, next: Change::restore(revision, Some(fingerprint)) };
         let key = Key::Restore.to_string();
@@ -265,8 +302,11 @@ impl<'a> Restore<'a> {
             None => None,
         };
         if under_way != Some(fingerprint) {
-            ensure!(accounts.is_empty(), "this cluster has tenants; a backup is restored into a new one");
-            restore.next.require_no_tenants();
+            ensure!(
+                catalog.tenants().next().is_none(),
+                "this cluster has tenants; a backup is restored into a new one"
+            );
+            restore.next.require_same_tenants(revision);
         }
         restore.write().await?;
         Ok(restore)
@@ -279,9 +319,15 @@ impl<'a> Restore<'a> {
         Ok(())
     }
 
-    async fn finish(self) -> Result<()> {
-        self.etcd.commit(Change::restore(self.revision, None)).await?.context(INTERFERENCE).map(drop)
+    async fn finish(self, restored_key: &str, identity: Vec<u8>) -> Result<()> {
+        let mut change = Change::restore(self.revision, None);
+        change.put_record(restored_key, identity);
+        self.etcd.commit(change).await?.context(INTERFERENCE).map(drop)
     }
+}
+
+fn fingerprint(backup: &Records) -> u32 {
+    backup.values().fold(0, |sum, value| crc32c::crc32c_append(sum, value))
 }
 
 const INTERFERENCE: &str = "something else is restoring this cluster, or has made a tenant in it";
@@ -298,7 +344,9 @@ async fn read_all(etcd: &Etcd) -> Result<(Records, Catalog)> {
 }
 
 fn read_backup(archive: &mut ZipArchive<impl Read + Seek>, seal: &Seal) -> Result<(Records, Catalog)> {
-    let text: BTreeMap<String, String> = serde_json::from_slice(&read_entry(archive, RECORDS_FILE)?)?;
+    let json = read_optional(archive, VERSIONED_RECORDS_FILE)?
+        .map_or_else(|| read_entry(archive, RECORDS_FILE), Ok)?;
+    let text: BTreeMap<String, String> = serde_json::from_slice(&json)?;
     let (mut records, mut catalog) = (Records::new(), Catalog::default());
     for (name, value) in text {
         let sealed = BASE64_STANDARD.decode(value)?;
@@ -341,6 +389,10 @@ impl<R: Read + Seek> SavedCode<'_, R> {
         };
         self.store.get_from_bucket(code).await.ok().flatten().ok_or(error)
     }
+}
+
+fn read_optional(archive: &mut ZipArchive<impl Read + Seek>, name: &str) -> Result<Option<Vec<u8>>> {
+    archive.index_for_name(name).map(|_| read_entry(archive, name)).transpose()
 }
 
 fn read_entry(archive: &mut ZipArchive<impl Read + Seek>, name: &str) -> Result<Vec<u8>> {

@@ -6,7 +6,7 @@ use std::io::{BufReader, BufWriter};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use blobs::backup::CodeFolder;
+use blobs::backup::{CodeFolder, Restored};
 use clap::Args;
 use model::Catalog;
 
@@ -86,7 +86,13 @@ impl Restore {
             !self.without_history,
         )
         .await?;
-        say!("Restored {}.", contents(&restored));
+        match restored {
+            Restored::Now(saved) => say!("Restored {}.", contents(&saved)),
+            Restored::Earlier(saved) => say!(
+                "This backup's {} had been restored here already. Nothing was changed, so all changes since then stay.",
+                contents(&saved)
+            ),
+        }
         Ok(())
     }
 }

@@ -122,9 +122,10 @@ impl Logs {
     }
 }
 
+/// A time, or a length of time before now. "10m", "-10m" and "10 minutes ago" are the same.
 pub fn unix_ms(text: &str) -> Result<u64> {
     let time = match text.parse::<jiff::Span>() {
-        Ok(ago) => Timestamp::now().to_zoned(jiff::tz::TimeZone::UTC).checked_sub(ago)?.timestamp(),
+        Ok(ago) => Timestamp::now().to_zoned(jiff::tz::TimeZone::UTC).checked_sub(ago.abs())?.timestamp(),
         Err(_) => text.parse()?,
     };
     Ok(time.as_millisecond().max(0) as u64)

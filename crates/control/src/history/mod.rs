@@ -3,6 +3,7 @@
 //! History goes by a function's name, and outlives the function.
 
 pub mod cloudwatch;
+mod lease_ages;
 mod math;
 mod metric;
 mod metric_data;
@@ -18,6 +19,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use usage::{Counts, Periods, Scope, Summaries};
 
+pub use self::lease_ages::lease_ages;
 use crate::Routes;
 use crate::caller::{Caller, Operator};
 use crate::error::{Error, Result, unavailable};

@@ -7,7 +7,7 @@ use model::{LogLine, stream_name};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::{cursor, groups, pattern, read_page, read_streams};
+use super::{cursor, groups, membership, pattern, read_page, read_streams};
 use crate::caller::Caller;
 use crate::error::{Error, Result};
 use crate::request::{in_range, parse};
@@ -54,7 +54,7 @@ struct Request {
 impl Request {
     async fn query(&self, caller: &Caller) -> Result<LogQuery> {
         let account = super::recent_account(caller).await?;
-        let function = groups::function_of(&account, &self.log_group_name)?;
+        let function = membership::function_of(&account, &self.log_group_name)?;
         in_range("logStreamNames", self.log_stream_names.len(), 0..=MAX_NAMED_STREAMS)?;
         let streams =
             self.log_stream_names.iter().chain(&self.log_stream_name).chain(&self.log_stream_name_prefix);
@@ -95,7 +95,9 @@ impl Request {
 
 async fn filter_events(caller: &Caller, request: Request) -> Result<Value> {
     let cursor = request.next_token.as_deref().map(cursor).transpose()?;
-    let page = read_page(caller, LogQuery { cursor, ..request.query(caller).await? }).await?;
+    let page =
+        read_page(caller, Some(&request.log_group_name), LogQuery { cursor, ..request.query(caller).await? })
+            .await?;
     let describe = |StoredLine { id, line }| {
         let mut event = describe_event(&line);
         event["eventId"] = Value::String(id);
@@ -120,7 +122,7 @@ async fn get_events(caller: &Caller, request: Request) -> Result<Value> {
     let token = request.next_token.as_deref();
     query.is_backward = token.map_or(!request.start_from_head, |token| token.starts_with("b/"));
     query.cursor = token.map(|token| cursor(token.trim_start_matches(['b', 'f', '/']))).transpose()?;
-    let page = read_page(caller, query).await?;
+    let page = read_page(caller, Some(&request.log_group_name), query).await?;
     Ok(json!({
         "events": page.lines.iter().map(|stored| describe_event(&stored.line)).collect::<Vec<_>>(),
         "nextForwardToken": format!("f/{}", page.forward),
@@ -148,7 +150,8 @@ async fn describe_streams(caller: &Caller, request: Request) -> Result<Value> {
         ("LastEventTime", name) => (format!("{:020}/{name}", span.last_ms), span),
         (_, name) => (name, span),
     };
-    let mut spans: Vec<_> = read_streams(caller, query).await?.into_iter().map(with_key).collect();
+    let mut spans: Vec<_> =
+        read_streams(caller, &request.log_group_name, query).await?.into_iter().map(with_key).collect();
     spans.sort_by(|(a, _), (b, _)| if request.descending { b.cmp(a) } else { a.cmp(b) });
     let describe = |(key, LogStreamSpan { stream, first_ms, last_ms })| {
         let name = stream_name(stream);

@@ -1,5 +1,5 @@
-//! CloudWatch Logs' groups. Lines are stored by function, so a group is only a name for a function's log, and a limit on how
-//! far back that can be read.
+//! CloudWatch Logs' groups. Lines are stored by function, so a group is only a name for [some of a function's
+//! lines](super::membership), and a limit on how far back they can be read.
 
 use std::collections::BTreeSet;
 
@@ -9,6 +9,8 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use wire::unix_ms;
 
+pub use super::membership::keep_hidden;
+use super::membership::{groups_of, writers};
 use crate::access;
 use crate::caller::Caller;
 use crate::error::{Error, Result, within_quota};
@@ -16,6 +18,7 @@ use crate::request::parse;
 
 pub const GROUP_PREFIX: &str = "/aws/lambda/";
 const HOUR_MS: u64 = 3_600_000;
+const FORGOTTEN_PER_CHANGE: usize = 4;
 const RETENTION_DAYS: [u32; 22] =
     [1, 3, 5, 7, 14, 30, 60, 90, 120, 150, 180, 365, 400, 545, 731, 1096, 1827, 2192, 2557, 2922, 3288, 3653];
 
@@ -119,76 +122,31 @@ fn find(account: &Account, name: &str) -> Result<LogGroup> {
     }
 }
 
-/// Also forgets a deleted group whose lines the cluster no longer has.
-fn save(caller: &Caller, account: &mut Account, name: &str, group: LogGroup) -> Result<Value> {
-    let is_new = account.resource::<LogGroup>(name).is_none() && !group.is_deleted;
+/// Also forgets some deleted groups whose lines the cluster no longer has.
+pub(super) fn save(caller: &Caller, account: &mut Account, name: &str, group: LogGroup) -> Result<Value> {
+    let is_new = account.resource::<LogGroup>(name).is_none_or(|old| old.is_deleted) && !group.is_deleted;
     account.put_resource(name, group);
     let oldest_kept = unix_ms().saturating_sub(u64::from(caller.control.log_retention_hours) * HOUR_MS);
     let is_spent =
         |(_, group): &(_, &LogGroup)| group.is_deleted && group.hidden_before_unix_ms < oldest_kept;
-    let spent = account.resources().find(is_spent).map(|(name, _)| name.to_owned());
-    spent.map(|name| account.remove_resource::<LogGroup>(&name));
+    let spent = account.resources().filter(is_spent).map(|(name, _)| name.to_owned());
+    for name in Vec::from_iter(spent.take(FORGOTTEN_PER_CHANGE)) {
+        account.remove_resource::<LogGroup>(&name);
+    }
     if is_new {
-        within_quota(account.resources::<LogGroup>().count(), model::limits::MAX_FUNCTIONS, "log groups")?;
+        check_quota(account)?;
     }
     Ok(json!({}))
 }
 
+fn check_quota(account: &Account) -> Result<()> {
+    let count = account.resources::<LogGroup>().filter(|(_, group)| !group.is_deleted).count();
+    within_quota(count, model::limits::MAX_FUNCTIONS, "log groups")
+}
+
 /// From a name or an ARN.
-fn name_in(identifier: &str) -> &str {
+pub(super) fn name_in(identifier: &str) -> &str {
     identifier.split_once(":log-group:").map_or(identifier, |(_, name)| name).trim_end_matches(":*")
-}
-
-fn writers<'a>(account: &'a Account, group: &'a str) -> impl Iterator<Item = &'a str> {
-    account.functions.values().filter(move |it| it.latest.log_group() == group).map(|it| it.name.as_str())
-}
-
-/// The function whose log a group shows. That of a deleted function can still be read as `/aws/lambda/NAME`.
-pub fn function_of<'a>(account: &'a Account, identifier: &'a str) -> Result<&'a str> {
-    let name = name_in(identifier);
-    // Or any key that may deploy one function could keep another's log from being read.
-    if let Some(own) = name.strip_prefix(GROUP_PREFIX).filter(|it| account.functions.contains_key(*it)) {
-        return Ok(own);
-    }
-    match writers(account, name).take(2).collect::<Vec<_>>()[..] {
-        [only] => Ok(only),
-        [] => name
-            .strip_prefix(GROUP_PREFIX)
-            .ok_or_else(|| Error::not_found("No function writes to that log group")),
-        _ => {
-            Err(Error::unsupported("reading a group that functions share. Read each one's /aws/lambda/NAME"))
-        }
-    }
-}
-
-pub fn oldest_readable(account: &Account, function: &str) -> u64 {
-    let chosen = account.functions.get(function).map(|function| function.latest.log_group());
-    let name = chosen.unwrap_or_else(|| format!("{GROUP_PREFIX}{function}"));
-    let groups = [name, former_groups_of(function)].map(|name| account.resource::<LogGroup>(&name));
-    groups.into_iter().flatten().map(|group| group.oldest_readable(unix_ms())).max().unwrap_or(0)
-}
-
-/// Call this before a function is created, changed or deleted, with the group that it will have. If that is another, the lines
-/// that are hidden now stay so.
-pub fn keep_hidden(
-    caller: &Caller,
-    account: &mut Account,
-    function: &str,
-    next: Option<String>,
-) -> Result<()> {
-    let present = account.functions.get(function).map(|function| function.latest.log_group());
-    let [present, next] = [present, next].map(|it| it.unwrap_or_else(|| format!("{GROUP_PREFIX}{function}")));
-    let hidden_before_unix_ms = oldest_readable(account, function);
-    if present != next && hidden_before_unix_ms > 0 {
-        let tombstone = LogGroup { is_deleted: true, hidden_before_unix_ms, ..LogGroup::default() };
-        save(caller, account, &former_groups_of(function), tombstone)?;
-    }
-    Ok(())
-}
-
-/// The name of a deleted group that stands for them all. No real group's has a colon.
-fn former_groups_of(function: &str) -> String {
-    format!("former:{function}")
 }
 
 /// The groups that were created, and those of the functions that exist.
@@ -197,7 +155,7 @@ pub fn names(account: &Account) -> BTreeSet<String> {
         account.resources::<LogGroup>().filter(|(_, group)| !group.is_deleted && access::covers("*"));
     let functions = account.functions.values().filter(|function| access::covers(&function.name));
     functions
-        .map(|function| function.latest.log_group())
+        .flat_map(|function| groups_of(function))
         .chain(created.map(|(name, _)| name.to_owned()))
         .collect()
 }
@@ -225,4 +183,21 @@ pub fn describe(caller: &Caller, account: &Account, name: &str) -> Value {
 
 pub fn arn(caller: &Caller, name: &str) -> String {
     format!("arn:aws:logs:{}:{}:log-group:{}", caller.region(), caller.id, name_in(name))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_groups_that_exist_count_towards_the_quota() {
+        let mut account = Account::default();
+        for number in 0..=model::limits::MAX_FUNCTIONS {
+            account.put_resource(&number.to_string(), LogGroup::default());
+        }
+        assert!(check_quota(&account).is_err());
+
+        account.put_resource("0", LogGroup { is_deleted: true, ..LogGroup::default() });
+        assert!(check_quota(&account).is_ok());
+    }
 }

@@ -4,6 +4,7 @@
 
 pub mod cloudwatch;
 pub mod groups;
+mod membership;
 
 use std::str::FromStr;
 use std::sync::Arc;
@@ -74,7 +75,7 @@ async fn lines(
             .unwrap_or_default(),
         ..LogQuery::default()
     };
-    let page = read_page(&caller, query).await?;
+    let page = read_page(&caller, None, query).await?;
     let describe = |StoredLine { id, line }| {
         json!({
             "id": id,
@@ -99,22 +100,22 @@ fn cursor<T: FromStr>(token: &str) -> Result<T> {
     token.parse().map_err(|_| Error::invalid("The token for the next page is not valid"))
 }
 
-async fn read_page(caller: &Caller, query: LogQuery) -> Result<LogPage> {
-    let query = in_own_log(caller, query).await?;
+async fn read_page(caller: &Caller, group: Option<&str>, query: LogQuery) -> Result<LogPage> {
+    let query = in_own_log(caller, group, query).await?;
     read(caller, &query, caller.control.logs.read(query.clone()), |page| page.lines.is_empty()).await
 }
 
-async fn read_streams(caller: &Caller, query: LogQuery) -> Result<Vec<LogStreamSpan>> {
-    let query = in_own_log(caller, query).await?;
+async fn read_streams(caller: &Caller, group: &str, query: LogQuery) -> Result<Vec<LogStreamSpan>> {
+    let query = in_own_log(caller, Some(group), query).await?;
     read(caller, &query, caller.control.logs.streams(query.clone()), Vec::is_empty).await
 }
 
-async fn in_own_log(caller: &Caller, query: LogQuery) -> Result<LogQuery> {
+async fn in_own_log(caller: &Caller, group: Option<&str>, mut query: LogQuery) -> Result<LogQuery> {
     plain_name("functionName", &query.function, 64)?;
     crate::access::check_function(&query.function)?;
     let account = recent_account(caller).await?;
-    let oldest = Some(groups::oldest_readable(&account, &query.function)).filter(|oldest| *oldest > 0);
-    Ok(LogQuery { log: account.tenant.log, from_ms: query.from_ms.max(oldest), ..query })
+    membership::restrict(&mut query, &account, group);
+    Ok(LogQuery { log: account.tenant.log, ..query })
 }
 
 /// Up to date unless etcd is slow, since logs can be read while it is down.
@@ -137,8 +138,12 @@ async fn read<T>(
     caller.check_key().await?;
     let found = scan.await.map_err(|cause| Error::unavailable(cause.to_string()))?;
     // No lines and no function is most likely a misspelt name.
-    if is_empty(&found) && !exists(caller, &query.function).await? {
-        return Err(Error::not_found(format!("Function not found: {}", query.function)));
+    if is_empty(&found) && query.cursor.is_none() && !exists(caller, &query.function).await? {
+        let (log, function) = (query.log, query.function.clone());
+        let any_line = LogQuery { log, function, with_reports: true, limit: Some(1), ..LogQuery::default() };
+        if caller.control.logs.read(any_line).await.is_ok_and(|page| page.lines.is_empty()) {
+            return Err(Error::not_found(format!("Function not found: {}", query.function)));
+        }
     }
     Ok(found)
 }

@@ -1,9 +1,11 @@
 //! A function's log: what its handler prints, and what the platform says about its runs.
 
+mod group_tag;
 mod report;
 
 use std::fmt;
 
+pub use group_tag::LogGroupTag;
 pub use report::*;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
@@ -125,9 +127,17 @@ impl LogStream {
         Self {
             day: (unix_ms / MS_PER_DAY) as u16,
             version: version.number,
-            id: Uuid::new_v4(),
+            id: match version.log_group().as_str() {
+                "" => Uuid::new_v4(),
+                group => LogGroupTag::of(group).new_stream_id(),
+            },
             is_json: version.json_logging.is_some(),
         }
+    }
+
+    /// `None` for a stream of a release up to 0.3.
+    pub fn group(self) -> Option<LogGroupTag> {
+        LogGroupTag::in_stream_id(self.id)
     }
 }
 

@@ -1,0 +1,67 @@
+"""What a restore accepts and refuses, and what waits for one."""
+
+import json
+import shutil
+import zipfile
+
+from harness import eventually, returning
+from harness.bucket import stored_zips
+from harness.etcd import SMALL
+from test_backup import back_up_and_stop, follow
+
+
+def with_origin(backup, name, **changes):
+    """A copy of the backup that says something else of the saved cluster."""
+    with zipfile.ZipFile(backup) as old, zipfile.ZipFile(backup.with_name(name), "w") as new:
+        for entry in old.namelist():
+            contents = old.read(entry)
+            new.writestr(
+                entry, json.dumps(json.loads(contents) | changes) if entry == "origin.json" else contents
+            )
+    return backup.with_name(name)
+
+
+def test_a_restore_checks_version_and_region_ignores_deleted_tenants_and_can_be_repeated(
+    own_cluster, tmp_path
+):
+    old = own_cluster(*SMALL)
+    tenant = old.new_tenant()
+    tenant.deploy(code=returning("saved"))
+    _, backup, *key = back_up_and_stop(old, tmp_path)
+    new = own_cluster(*SMALL)
+    trial = new.new_tenant()
+    new.cli("tenant", "suspend", trial.name)
+    new.cli("tenant", "delete", trial.name)
+
+    for reason, origin in {
+        "newer release": {"cluster_version": 999},
+        "same region": {"region": "eu-west-1"},
+    }.items():
+        assert reason in new.cli("restore", with_origin(backup, "other", **origin), *key, check=False).stderr
+    assert "Restored 1 tenant" in new.cli("restore", backup, *key).stdout
+    assert "Nothing was changed" in new.cli("restore", backup, *key).stdout
+
+    follow(tenant, new)
+    assert tenant.invoke().result == "saved"
+    with zipfile.ZipFile(backup) as archive:
+        assert "newer release" in json.loads(archive.read("records.json")), "earlier releases read this entry"
+
+
+def test_an_etcd_that_replaces_a_lost_one_collects_only_its_own_code(own_cluster):
+    flags = (*SMALL, "--set=unused_code_retention_s=4")
+    cluster = own_cluster(*flags)
+    cluster.new_tenant().deploy(runtime="nodejs22.x")
+    inherited, nodes = stored_zips(cluster), cluster.description["nodes"]
+    cluster.down()
+    for node in nodes:
+        shutil.rmtree(node["data_dir"], ignore_errors=True)
+    cluster.cli("machine", "bootstrap")
+    cluster.up(*flags)
+    eventually(lambda: len([*cluster.dir.glob("data/bucket/inherited-code/*")]) != 1)
+
+    trial = cluster.new_tenant()
+    trial.deploy(runtime="nodejs22.x")
+    trial.client.delete_function(FunctionName="sample")
+
+    eventually(lambda: stored_zips(cluster) <= inherited)
+    assert stored_zips(cluster) == inherited != set()
