@@ -255,7 +255,7 @@ The first four ran beside one or two of the others.
 | b9179fa, a branch | tenants, seed 17389 | 71–131 | 34 held. `imports_were_shared` broke for the same reason |
 | The same | short, seed 39061 | 43–226 | **Cut short:** a starved Garage took over 120 s to refill an emptied node, so the checks of the end were not made. **2 others broken,** with the witness up to 3.8 s behind: 12 invokes got `OutcomeUnknown`, and 3 of 34 lines could not be read after 2 s. Such a repair still fails an audit, but no longer ends it |
 | 6eafd0e | region, seed 92203 | 66–273 | All 30 held |
-| 11b710c | tenants, seed 74419 | 76–436 | **1 of 35 broken:** four of Node's five imports were [not shared as reported](../docs/known-issues.md#smaller). A clone took 586 ms of CPU for a loop that its template said was shared. Not fixed |
+| 11b710c | tenants, seed 74419 | 76–436 | **1 of 35 broken:** four of Node's five imports were [not shared as reported](../README.md#known-issues). A clone took 586 ms of CPU for a loop that its template said was shared. Not fixed |
 | 11b710c | region, seed 28871 | 178–303 | **Stopped** in its first scene, to free the machine. Without its end the record can't be judged |
 | 11b710c | long, seed 56113 | 17–303 | All 43 held |
 | 11b710c | short, seed 46817, beside that | 47–151 | **3 of 46 broken,** with the witness up to 3.6 s behind: 171 invokes and 6 second runs failed, and 2 answers came 1.2 s late. Nothing was lost or wrong. See below |

@@ -1,4 +1,4 @@
-//! Each of these is expected to fail, and is in docs/known-issues.md.
+//! Each of these is expected to fail, and is in the README.
 
 use super::cast::*;
 use crate::world::Event;
