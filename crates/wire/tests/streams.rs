@@ -218,7 +218,7 @@ async fn adjacent_releases_understand_one_another_whichever_calls() {
 
 #[tokio::test]
 async fn releases_that_are_not_adjacent_are_told_so() {
-    for (caller, callee) in [(9, 11), (11, 9)] {
+    for (caller, callee) in [(9, 12), (12, 9)] {
         let error = link_releases::<(), ()>(caller, callee).await.err().unwrap();
         assert!(error.to_string().contains("shares no protocol version"), "{error}");
     }
