@@ -140,7 +140,7 @@ def test_a_tarball_that_was_packed_again_is_not_taken_from_npms_cache(tenant, cl
 def test_npms_lock_must_agree_with_another_beside_it(tenant, cli, folder, pack):
     run("npm", "install", pack(100), cwd=folder)
     for name, text in [
-        ("yarn.lock", '"prices@^1.0.0", prices@1:\n  version "%s"\n'),
+        ("yarn.lock", '"old@npm:prices@^1.0.0", prices@1:\n  version "%s"\n'),
         ("yarn.lock", '"prices@npm:^1.0.0":\r\n  version: %s\r\n'),
         ("pnpm-lock.yaml", "packages:\n  prices@%s:\n    resolution: {}\n"),
         ("pnpm-lock.yaml", "packages:\n  /prices/%s:\n"),
@@ -184,6 +184,8 @@ def test_bundling_changes_no_modules_meaning(tenant, cli, folder):
     handler = "import seat from './prices/seat.cjs'\nexport const handler = async () => seat()"
     write(folder, {f"{script.stem}.mts": handler, "prices/seat.cjs": "module.exports = () => __dirname"})
     assert "prices/seat.cjs uses `__dirname`" in refusal(tenant, folder)
+    write(folder, {"prices/seat.cjs": "module.exports = (name) => require(name)"})
+    assert "prices/seat.cjs uses `require(`" in refusal(tenant, folder)
 
     write(folder, {"prices/seat.cjs": "module.exports = () => require('path').sep"})
     assert deployed(cli) == "/"
@@ -218,3 +220,56 @@ def test_a_commit_of_a_local_repository_is_not_replaced_by_its_folder(cli, folde
     answer_with(folder, "__import__('prices').SEAT")
 
     assert deployed(cli) == 80
+
+
+def test_a_source_that_an_install_script_would_change_is_refused(tenant, cli, folder):
+    cli("init", "node")
+    (folder / "index.mjs").unlink()
+    handler = "import { price } from './price'\nexport const handler = async () => price"
+    manifest = {"scripts": {"prepare": "echo export const price = 80 > price.ts"}}
+    write(folder, {"index.ts": handler, "price.ts": "export const price = 100", "package.json": manifest})
+
+    assert "price.ts is out of date" in refusal(tenant, folder)
+    run("npm", "run", "prepare", cwd=folder)
+    assert deployed(cli) == 80
+
+
+def test_hatch_leaves_out_what_git_ignores(cli, folder, tmp_path):
+    cli("init")
+    hatch = SETUPTOOLS.format("shared").replace(
+        '"setuptools"]', '"hatchling"]\nbuild-backend = "hatchling.build"'
+    )
+    sources = {"shared/__init__.py": "", "shared/local.py": ""}
+    write(tmp_path / "shared", sources | {"pyproject.toml": hatch, ".gitignore": ".cache\nlocal.py\n"})
+    write(folder, {"requirements.txt": "../shared"})
+    answer_with(folder, "__import__('glob').glob('shared/*.py')")
+
+    assert deployed(cli) == ["shared/__init__.py"]
+
+
+@pytest.mark.parametrize("path", ["../shared", "{tmp}/shared"])
+def test_packages_that_name_each_other_give_the_same_zip_each_time(cli, folder, tmp_path, path):
+    cli("init")
+    uri = f"pathlib.Path({path.format(tmp=tmp_path)!r}).resolve().as_uri()"
+    setup = (
+        f"import pathlib, setuptools; setuptools.setup(name='outer', install_requires=['shared @ ' + {uri}])"
+    )
+    write(
+        tmp_path / "shared",
+        {"pyproject.toml": SETUPTOOLS.format("shared"), "src/shared/build/lib/seat.py": ""},
+    )
+    write(tmp_path, {"outer/setup.py": setup, "shop/requirements.txt": "../shared\n../outer"})
+    answer_with(folder, "__import__('glob').glob('shared/*/*/*.py')")
+
+    assert deployed(cli) == ["shared/build/lib/seat.py"]
+    assert cli("deploy")["version"] == "1"
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/install_scripts_lack_hidden_files.md")
+def test_an_install_script_can_run_a_hidden_file(cli, folder):
+    cli("init", "node")
+    write(
+        folder, {".hooks/install.js": "", "package.json": {"scripts": {"prepare": "node .hooks/install.js"}}}
+    )
+
+    assert cli("deploy")["version"] == "1"

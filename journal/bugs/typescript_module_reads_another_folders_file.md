@@ -13,3 +13,5 @@
 **Test:** `test_deploy_sources.py::test_bundling_changes_no_modules_meaning`.
 
 **Cost:** Such a module must use `LAMBDA_TASK_ROOT`.
+
+**The first fix missed** `import.meta.resolve`, a computed `require` or `import`, and `__dirname` in a `.cjs` file beside an ES handler. A model that tested it found those.

@@ -83,8 +83,9 @@ pub fn install(folder: &Path, runtime: Runtime, stage: &Path, progress: &Progres
     let verb = if stage.join(LOCK).exists() { "ci" } else { "install" };
     let npm =
         |arguments: &[&str]| run(npm_for(runtime, stage)?.args(arguments).args(FLAGS).current_dir(stage));
-    let scripts_may_need_tools = manifest.get("devDependencies").is_some()
-        && OWN_SCRIPTS.iter().any(|name| manifest["scripts"].get(name).is_some());
+    let scripts_may_need_tools = has_members
+        || manifest.get("devDependencies").is_some()
+            && OWN_SCRIPTS.iter().any(|name| manifest["scripts"].get(name).is_some());
     match npm(&[verb, "--omit=dev"]) {
         Err(_) if scripts_may_need_tools => {
             npm(&[verb, "--include=dev"])?;

@@ -82,24 +82,28 @@ fn versions_in(path: &Path) -> Result<Versions> {
     if !["yarn.lock", "pnpm-lock.yaml", "bun.lock"].iter().any(|name| path.ends_with(name)) {
         return Ok(versions);
     }
-    let (text, mut heading) = (files::read(path)?, "");
+    let (text, mut heading) = (files::read(path)?, Vec::new());
     for line in text.lines() {
         let mut words = line.split([' ', '"', '\'', ':', '(', ',']).filter(|word| !word.is_empty());
-        let found = if !path.ends_with("yarn.lock") {
+        let found: Vec<_> = if !path.ends_with("yarn.lock") {
             // pnpm has `name@1.0.0:`, and before its version 8 `/name/1.0.0:`. Bun has `"name": ["name@1.0.0", …`.
-            words.find_map(|word| {
-                let before_8 = word.strip_prefix('/').and_then(|it| it.rsplit_once('/'));
-                before_8.filter(|it| is_number(it.1)).or_else(|| split_name(word.trim_start_matches('/')))
-            })
+            words
+                .find_map(|word| {
+                    let before_8 = word.strip_prefix('/').and_then(|it| it.rsplit_once('/'));
+                    before_8.filter(|it| is_number(it.1)).or_else(|| split_name(word.trim_start_matches('/')))
+                })
+                .into_iter()
+                .collect()
         } else if line.starts_with("  version") {
-            words.nth(1).map(|version| (heading, version))
+            let version = words.nth(1).unwrap_or_default();
+            heading.iter().map(|name| (*name, version)).collect()
         } else {
             if !line.starts_with(' ') {
-                heading = words.next().and_then(split_name).unwrap_or_default().0;
+                heading = words.filter_map(split_name).map(|(name, _)| name).collect();
             }
-            None
+            Vec::new()
         };
-        if let Some((name, version)) = found.filter(|(_, version)| is_number(version)) {
+        for (name, version) in found.into_iter().filter(|(_, version)| is_number(version)) {
             versions.entry(name.into()).or_default().extend(version.split('_').next().map(String::from));
         }
     }

@@ -57,8 +57,10 @@ pub fn pack(folder: &Path, project: &Project, progress: &ProgressBar) -> Result<
             copy_sources(folder, project, stage, progress)?;
             // This must not see the bundle, but esbuild's own errors are reported first.
             let checked = typescript::check_none_is_compiled(stage);
-            typescript::compile(folder, project.handler(), stage, progress).and(checked)?;
+            let inputs = typescript::compile(folder, project.handler(), stage, progress)?;
+            checked?;
             npm::install(folder, project.runtime, stage, progress)?;
+            typescript::check_inputs_are_unchanged(&inputs, folder, stage)?;
         }
     }
     check_priming_event(stage, project, progress)?;

@@ -17,18 +17,22 @@ use crate::output::note;
 /// For a project that has not installed one of its own.
 const ESBUILD: &str = "esbuild@0.28.2";
 /// For the CommonJS files in an ES module's bundle.
-const DEFINE_REQUIRE: &str = "import { createRequire as __lanternfishCreateRequire } from 'node:module'; \
-                              const require = __lanternfishCreateRequire(import.meta.url);";
-const OWN_LOCATION: [&str; 5] =
-    ["__dirname", "__filename", "import.meta.url", "import.meta.dirname", "import.meta.filename"];
+const COMMON_JS_NAMES: [&str; 3] = [
+    "--banner:js=import { createRequire as __lanternfishCreateRequire } from 'node:module'; \
+     const require = __lanternfishCreateRequire(import.meta.url), \
+     { dirname: __lanternfish__dirname, filename: __lanternfish__filename } = import.meta;",
+    "--define:__dirname=__lanternfish__dirname",
+    "--define:__filename=__lanternfish__filename",
+];
+const OWN_LOCATION: [&str; 4] = ["__dirname", "__filename", "import.meta", "require.resolve(\"."];
 
 /// Bundles the handler with the project's other sources, if it is TypeScript. Packages are not bundled, because those with
-/// native code or data files would break.
-pub fn compile(folder: &Path, handler: &str, stage: &Path, progress: &ProgressBar) -> Result<()> {
+/// native code or data files would break. Returns the sources.
+pub fn compile(folder: &Path, handler: &str, stage: &Path, progress: &ProgressBar) -> Result<Vec<PathBuf>> {
     let module = handler.rsplit_once('.').map_or(handler, |(module, _)| module);
     let file = |extension: &str| PathBuf::from(format!("./{module}.{extension}"));
     let exists = |extension: &&str| stage.join(file(extension)).exists();
-    let Some(extension) = ["ts", "mts", "cts"].into_iter().find(exists) else { return Ok(()) };
+    let Some(extension) = ["ts", "mts", "cts"].into_iter().find(exists) else { return Ok(Vec::new()) };
     if let Some(compiled) = ["js", "mjs", "cjs"].into_iter().find(exists) {
         return Err(ambiguous(&file(compiled), &file(extension)));
     }
@@ -49,7 +53,7 @@ pub fn compile(folder: &Path, handler: &str, stage: &Path, progress: &ProgressBa
         .arg(format!("--format={format}"));
     esbuild.args(["--bundle", "--packages=external", "--platform=node", "--target=node20"]);
     esbuild.args(["--sourcemap", "--log-level=warning"]).arg(format!("--metafile={}", inputs.display()));
-    esbuild.args(is_module.then(|| format!("--banner:js={DEFINE_REQUIRE}")));
+    esbuild.args(COMMON_JS_NAMES.iter().filter(|_| is_module));
     // In the project's own folder, where it finds the files that `tsconfig.json` extends.
     let warnings =
         String::from_utf8_lossy(&output(esbuild.current_dir(&folder))?.stderr).trim_end().to_owned();
@@ -60,10 +64,24 @@ pub fn compile(folder: &Path, handler: &str, stage: &Path, progress: &ProgressBa
     let inputs = files::read_json::<Value>(&inputs)?["inputs"].take();
     let handler = Path::new(module.trim_start_matches("./"));
     check_none_asks_for_its_folder(&fs::read_to_string(&bundle)?, &inputs, handler)?;
-    for (input, _) in inputs.as_object().into_iter().flatten() {
-        check_input(Path::new(input), &folder, stage)?;
+    let inputs: Vec<_> =
+        inputs.as_object().into_iter().flatten().map(|(path, _)| PathBuf::from(path)).collect();
+    inputs.iter().try_for_each(|input| check_input(input, &folder, stage))?;
+    make_map_portable(&bundle.with_added_extension("map"), &folder, stage)?;
+    Ok(inputs)
+}
+
+/// esbuild reads the project's own folder, and the project's install scripts run later, in the stage.
+pub fn check_inputs_are_unchanged(inputs: &[PathBuf], folder: &Path, stage: &Path) -> Result<()> {
+    // The stage's manifest is saved anew as UTF-8.
+    for input in inputs.iter().filter(|it| !it.starts_with("..") && *it != Path::new("package.json")) {
+        ensure!(
+            fs::read(folder.join(input)).ok() == fs::read(stage.join(input)).ok(),
+            "{} is out of date, since the project's install scripts change it; run `npm install` first",
+            input.display()
+        );
     }
-    make_map_portable(&bundle.with_added_extension("map"), &folder, stage)
+    Ok(())
 }
 
 /// Refuses any script that lies beside its source, in the project or in a package that the project holds.
@@ -91,7 +109,7 @@ fn check_none_asks_for_its_folder(bundle: &str, inputs: &Value, handler: &Path) 
     for line in bundle.lines() {
         if let Some(input) = line.strip_prefix("// ").filter(|input| inputs.get(input).is_some()) {
             module = Path::new(input);
-        } else if let Some(name) = OWN_LOCATION.iter().find(|name| line.contains(**name)) {
+        } else if let Some(name) = use_of_own_location(line) {
             ensure!(
                 module.parent() == handler.parent(),
                 "{} uses `{name}`, which would name the handler's place once they are bundled. Build the path from \
@@ -101,6 +119,21 @@ fn check_none_asks_for_its_folder(bundle: &str, inputs: &Value, handler: &Path) 
         }
     }
     Ok(())
+}
+
+/// That includes loading a module whose name is computed, which esbuild leaves to the function.
+fn use_of_own_location(line: &str) -> Option<&str> {
+    let is_computed = |call: &&str| {
+        line.match_indices(*call).any(|(at, _)| {
+            let is_method =
+                line[..at].ends_with(|it: char| it == '.' || it.is_alphanumeric()) || line.ends_with(") {");
+            !is_method && !line[at + call.len()..].starts_with('"')
+        })
+    };
+    OWN_LOCATION
+        .into_iter()
+        .find(|name| line.contains(name))
+        .or_else(|| ["require(", "import("].into_iter().find(is_computed))
 }
 
 fn check_input(input: &Path, folder: &Path, stage: &Path) -> Result<()> {

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use pep440_rs::{Version, VersionSpecifiers};
 
+use super::local_copies::LocalCopies;
 use super::requirements::{local_path, package_name};
 use crate::files;
 
@@ -52,14 +53,27 @@ impl Installed {
     }
 
     /// Removes what uv noted of the file or folder that it came from, whose path and times differ between deploys.
-    pub fn forget_local_source(&self) -> Result<()> {
+    pub fn forget_local_source(&self, copies: &LocalCopies) -> Result<()> {
         const NOTES: [&str; 2] = ["direct_url.json", "uv_cache.json"];
         if self.source.is_none() {
             return Ok(());
         }
-        let record = self.metadata.join("RECORD");
-        let is_kept = |line: &&str| !NOTES.iter().any(|name| line.contains(&format!(".dist-info/{name},")));
-        fs::write(&record, files::read(&record)?.split_inclusive('\n').filter(is_kept).collect::<String>())?;
+        let (record, metadata) = (self.metadata.join("RECORD"), self.metadata.join("METADATA"));
+        if let Ok(text) = fs::read_to_string(&metadata) {
+            fs::write(&metadata, copies.to_originals(&text))?;
+        }
+        let mut kept = String::new();
+        for line in files::read(&record)?.lines() {
+            match line
+                .split_once(".dist-info/")
+                .and_then(|(name, rest)| Some((name, rest.split_once(',')?.0)))
+            {
+                Some((name, "METADATA")) => kept += &format!("{name}.dist-info/METADATA,,\n"),
+                Some((_, file)) if NOTES.contains(&file) => {}
+                _ => kept += &format!("{line}\n"),
+            }
+        }
+        fs::write(&record, kept)?;
         let notes = NOTES.map(|name| self.metadata.join(name));
         Ok(notes.iter().filter(|path| path.exists()).try_for_each(fs::remove_file)?)
     }

@@ -5,13 +5,17 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use anyhow::{Context, Result};
 use reqwest::Url;
 
-use super::pyproject::own_folders;
+use super::pyproject::{self, Pyproject, own_folders};
 use super::requirements::{expand_variables, local_path, location_of};
-use crate::tenant::pack::SCRATCH_PREFIX;
+use crate::tenant::pack::{SCRATCH_PREFIX, run};
+
+/// These keep nothing between builds, so they build in place. Hatch's choice of files also depends on the folder's path.
+const STATELESS_BACKENDS: [&str; 5] = ["flit_core.", "hatchling.", "pdm.backend", "poetry.core.", "uv_build"];
 
 /// Each copy is at its original's path beneath `root`, so paths from one to another still hold.
 pub struct LocalCopies {
@@ -22,6 +26,11 @@ pub struct LocalCopies {
 impl LocalCopies {
     pub fn new(root: PathBuf) -> Self {
         Self { root, folders: BTreeSet::new() }
+    }
+
+    pub fn clear(&mut self) -> Result<()> {
+        self.folders.clear();
+        Ok(fs::create_dir_all(&self.root).and_then(|()| fs::remove_dir_all(&self.root))?)
     }
 
     /// Adds the folders that a list of requirements names, and returns the list with the copies in their place.
@@ -57,9 +66,9 @@ impl LocalCopies {
         for parent in folders.iter().flat_map(|folder| own_folders(folder).skip(1)) {
             let is_copied = folders.iter().any(|folder| parent.starts_with(folder));
             for entry in fs::read_dir(parent).into_iter().flatten().flatten().filter(|_| !is_copied) {
-                let link = self.copy_of(&entry.path());
-                if link.symlink_metadata().is_err() {
-                    symlink(entry.path(), link)?;
+                let (original, copy) = (entry.path(), self.copy_of(&entry.path()));
+                if copy.symlink_metadata().is_err() && !is_build_base(&original) {
+                    link(&original, &copy)?;
                 }
             }
         }
@@ -87,15 +96,41 @@ fn named_folder<'a>(line: &'a str, project: &Path) -> Option<(&'a str, PathBuf)>
     let expanded = expand_variables(location);
     let is_path = (expanded.contains('/') || expanded.starts_with('.')) && !expanded.starts_with("git+");
     let path = local_path(&expanded).filter(|_| is_path && !line.starts_with('-'))?;
-    Some((location, project.join(path).canonicalize().ok().filter(|it| it.is_dir())?))
+    Some((location, project.join(path).canonicalize().ok().filter(|it| it.is_dir() && needs_copy(it))?))
+}
+
+pub fn needs_copy(folder: &Path) -> bool {
+    let settings: Pyproject = pyproject::read(folder, pyproject::FILE).unwrap_or_default();
+    !settings.build_backend().is_some_and(|name| STATELESS_BACKENDS.iter().any(|it| name.starts_with(it)))
+}
+
+/// Whether setuptools has built a wheel in it.
+fn is_build_base(folder: &Path) -> bool {
+    let mut entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    entries.any(|it| it.file_name().to_string_lossy().starts_with("bdist.") && it.path().is_dir())
+}
+
+/// A submodule's `.git` is a file that holds only for its own folder. The copy gets what a linked work tree has.
+fn link(original: &Path, copy: &Path) -> Result<()> {
+    if !original.ends_with(".git") || !original.is_file() {
+        return Ok(symlink(original, copy)?);
+    }
+    let ask = |flag| {
+        let mut git = Command::new("git");
+        run(git.args(["rev-parse", "--path-format=absolute", flag]).current_dir(original.with_file_name("")))
+    };
+    fs::create_dir(copy)?;
+    fs::write(copy.join("commondir"), ask("--git-common-dir")?)?;
+    let own = PathBuf::from(ask("--git-dir")?.trim_end());
+    Ok(["HEAD", "index"].iter().try_for_each(|name| fs::copy(own.join(name), copy.join(name)).map(drop))?)
 }
 
 fn copy_sources(from: &Path, to: &Path, package: &Path) -> Result<()> {
     fs::create_dir_all(to)?;
-    let entries = fs::read_dir(from)?.collect::<Result<Vec<_>, _>>()?;
-    let is_build_base = from.ends_with("build")
-        || entries.iter().any(|it| it.file_name().to_string_lossy().starts_with("bdist."));
-    for entry in entries {
+    let is_build_base =
+        is_build_base(from) || from == package.join("build") && !from.join("__init__.py").exists();
+    for entry in fs::read_dir(from)? {
+        let entry = entry?;
         let (name, source, kind) = (entry.file_name(), entry.path(), entry.file_type()?);
         let (copy, name) = (to.join(&name), name.to_string_lossy());
         let is_output = is_build_base && ["lib", "bdist", "temp"].contains(&name.split('.').next().unwrap_or_default())
@@ -108,7 +143,7 @@ fn copy_sources(from: &Path, to: &Path, package: &Path) -> Result<()> {
             let outside = source.canonicalize().ok().filter(|target| !target.starts_with(package));
             symlink(outside.map_or_else(|| fs::read_link(&source), Ok)?, copy)?;
         } else if [".git", "node_modules"].contains(&&*name) {
-            symlink(source, copy)?;
+            link(&source, &copy)?;
         } else if kind.is_file() {
             fs::copy(source, copy)?;
         } else if kind.is_dir() && !is_output {

@@ -23,7 +23,7 @@ use model::Runtime;
 pub use self::cache::CachedPackages;
 pub use self::clashes::check_no_clash;
 use self::installed::Installed;
-use self::local_copies::LocalCopies;
+use self::local_copies::{LocalCopies, needs_copy};
 use self::other_sources::OtherSources;
 use self::pip_settings::PipSettings;
 use self::requirements::Requirements;
@@ -36,6 +36,22 @@ const KEPT_VARIABLES: [&str; 3] = ["UV_CACHE_DIR", "UV_HTTP_TIMEOUT", "UV_NO_CAC
 const MAX_ATTEMPTS: usize = 20;
 
 pub fn install(folder: &Path, runtime: Runtime, stage: &Path, progress: &ProgressBar) -> Result<()> {
+    match install_once(folder, runtime, stage, progress, true) {
+        // A package names the original of a folder that the list names too.
+        Err(error) if format!("{error:#}").contains("conflicting URLs") => {
+            install_once(folder, runtime, stage, progress, false)
+        }
+        done => done,
+    }
+}
+
+fn install_once(
+    folder: &Path,
+    runtime: Runtime,
+    stage: &Path,
+    progress: &ProgressBar,
+    from_copies: bool,
+) -> Result<()> {
     let folder = &folder.canonicalize()?;
     let list = |option, text: &str| list_arguments(stage, option, text);
     let (mut wanted, mut arguments, mut is_unlocked) = (folder.join(requirements::FILE), Vec::new(), false);
@@ -54,7 +70,7 @@ pub fn install(folder: &Path, runtime: Runtime, stage: &Path, progress: &Progres
     }
 
     let scratch = &stage.with_file_name("sources");
-    fs::create_dir(scratch)?;
+    fs::create_dir_all(scratch)?;
     let mut fetch = install_command(program, runtime, folder, scratch);
     pip.apply_network(&mut fetch);
     let mut others = OtherSources::new(&pip, fetch, scratch);
@@ -74,8 +90,9 @@ pub fn install(folder: &Path, runtime: Runtime, stage: &Path, progress: &Progres
         arguments.extend(list("constraints", &others.constraints())?);
     }
     let mut copies = LocalCopies::new(stage.with_file_name("copies"));
-    arguments.extend(list("constraints", &copies.redirect(&requirements.constraints.join("\n"), folder)?)?);
-    let mut lines = copies.redirect(&requirements.for_uv(), folder)?;
+    let mut redirect = |list: String| if from_copies { copies.redirect(&list, folder) } else { Ok(list) };
+    arguments.extend(list("constraints", &redirect(requirements.constraints.join("\n"))?)?);
+    let mut lines = redirect(requirements.for_uv())?;
     if requirements.includes_remote_list()
         && pip.has("index-url")
         && !pip.is_on("no-index")
@@ -116,11 +133,12 @@ pub fn install(folder: &Path, runtime: Runtime, stage: &Path, progress: &Progres
         .iter()
         .filter(|it| it.is_from_folder)
         .filter_map(|it| it.source.as_ref()?.canonicalize().ok());
-    rebuild(sources.filter(|it| !copies.holds(it)).collect(), reinstall, stage)?;
+    let built_in_place = sources.filter(|it| needs_copy(it) && !copies.holds(it)).collect();
+    rebuild(built_in_place, reinstall, &mut copies)?;
     for source in installed.iter_mut().filter_map(|package| package.source.as_mut()) {
         *source = copies.to_originals(&source.to_string_lossy()).into();
     }
-    Installed::all_in(stage)?.iter().try_for_each(Installed::forget_local_source)?;
+    Installed::all_in(stage)?.iter().try_for_each(|package| package.forget_local_source(&copies))?;
     // uv leaves its lock behind, unless the list was empty.
     if stage.join(".lock").exists() {
         fs::remove_file(stage.join(".lock"))?;
@@ -140,12 +158,12 @@ pub fn install(folder: &Path, runtime: Runtime, stage: &Path, progress: &Progres
     Ok(())
 }
 
-/// Replaces the packages that uv built in their own folders, because only another package named them.
-fn rebuild(folders: BTreeSet<PathBuf>, mut uv: Command, stage: &Path) -> Result<()> {
+/// Replaces the packages that uv built in their own folders, because another package named them.
+fn rebuild(folders: BTreeSet<PathBuf>, mut uv: Command, copies: &mut LocalCopies) -> Result<()> {
     if folders.is_empty() {
         return Ok(());
     }
-    let mut copies = LocalCopies::new(stage.with_file_name("later-copies"));
+    copies.clear()?;
     for folder in folders {
         uv.arg(copies.add(folder)?.as_str());
     }

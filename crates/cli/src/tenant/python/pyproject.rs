@@ -24,6 +24,8 @@ const EXPORT: &str =
 pub struct Pyproject {
     project: Metadata,
     pub tool: toml::Table,
+    #[serde(rename = "build-system")]
+    build_system: toml::Table,
 }
 
 #[derive(Default, Deserialize)]
@@ -63,6 +65,10 @@ impl Pyproject {
         self.project.dependencies
     }
 
+    pub fn build_backend(&self) -> Option<&str> {
+        self.build_system.get("build-backend")?.as_str()
+    }
+
     pub fn name(&self) -> Option<&str> {
         self.project.name.as_deref().or_else(|| self.tool.get("poetry")?.get("name")?.as_str())
     }
@@ -70,7 +76,7 @@ impl Pyproject {
 
 /// In the syntax of `requirements.txt`. `None` if the folder has no such file, or it lists no dependencies.
 pub fn dependencies(folder: &Path) -> Result<Option<String>> {
-    let Pyproject { project, tool } = read(folder, FILE)?;
+    let Pyproject { project, tool, .. } = read(folder, FILE)?;
     let has = |file: &&str| folder.join(file).exists();
     if let Some(file) = UNREAD_FILES.into_iter().find(has).filter(|_| !LOCK_FILES.iter().any(has)) {
         bail!("the project has a {file}, {EXPORT}");
