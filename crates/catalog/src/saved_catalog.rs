@@ -39,6 +39,8 @@ struct Saved {
     /// By these an owner can show that an account's copy is current. A copy without them has no secrets but certificates.
     #[serde(default)]
     account_revisions: BTreeMap<TenantId, Revision>,
+    #[serde(default)]
+    version: model::ProtocolVersion,
 }
 
 impl Saved {
@@ -91,6 +93,7 @@ impl Saved {
                 .map(resources)
                 .collect(),
             account_revisions: catalog.account_revisions.clone().into_iter().collect(),
+            version: catalog.version,
             keys: catalog.keys.iter().map(|(id, key)| (id.clone(), key.clone())).collect(),
             accounts: catalog.accounts.values().map(account).collect(),
         }
@@ -103,7 +106,7 @@ fn rights(version: &Version) -> (&str, &Option<model::FunctionPatterns>) {
 
 pub(crate) fn read(config: &NodeConfig) -> Result<Catalog> {
     let sealed = fs::read(config.data_dir.join(FILE)).context("reading the saved catalog")?;
-    let Saved { keys, accounts, domains, resources, account_revisions } =
+    let Saved { keys, accounts, domains, resources, account_revisions, version } =
         decode(&Seal::load(&config.credentials_dir)?.open(FILE, &sealed)?)?;
     let account = |(tenant, moved, functions): (Tenant, _, Vec<Function>)| {
         let functions = functions.into_iter().map(|it| (it.name.clone(), Arc::new(it))).collect();
@@ -113,7 +116,15 @@ pub(crate) fn read(config: &NodeConfig) -> Result<Catalog> {
     let accounts = accounts.into_iter().map(account).collect();
     let (keys, domains) = (keys.into_iter().collect(), domains.into_iter().collect());
     let account_revisions = account_revisions.into_iter().collect();
-    Ok(Catalog { revision: Revision(0), account_revisions, keys, accounts, domains, ..Catalog::default() })
+    Ok(Catalog {
+        revision: Revision(0),
+        version,
+        account_revisions,
+        keys,
+        accounts,
+        domains,
+        ..Catalog::default()
+    })
 }
 
 /// Keeps the copy up to date, on a thread of its own. A disk that fails or hangs only leaves it old.

@@ -1,12 +1,12 @@
 //! One thread's view of the catalog.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use catalog::Mirror;
-use model::{Catalog, ProtocolVersion, TenantId};
+use model::{Catalog, TenantId};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -16,9 +16,6 @@ use crate::links::Links;
 const CATCH_UP_WITHIN: Duration = Duration::from_millis(1500);
 /// Long enough for a partition to get a new owner.
 const PROVE_WITHIN: Duration = Duration::from_secs(3);
-/// Before this cluster version an owner may be unable to prove a catalog current, so etcd's silence is waited out only briefly.
-const OWNERS_PROVE_FROM: ProtocolVersion = ProtocolVersion(11);
-const PROVE_DURING_UPGRADE_WITHIN: Duration = Duration::from_millis(300);
 
 pub struct Directory {
     mirror: Mirror,
@@ -66,13 +63,8 @@ impl Directory {
 
     /// Has every change to the tenant's account that was acknowledged before this call, by the word of its owner or of etcd.
     pub async fn current_for(&self, tenant: TenantId, links: &Links) -> Option<Rc<Catalog>> {
-        let needs_proof = &Cell::new(wire::cluster_version() >= OWNERS_PROVE_FROM);
-        let within = if needs_proof.get() { PROVE_WITHIN } else { PROVE_DURING_UPGRADE_WITHIN };
-        let ask_owner = |home| async move {
-            links.account_revision(home, tenant).await.inspect(|_| needs_proof.set(true))
-        };
-        let is_proven = timeout(within, self.mirror.current_for(tenant, ask_owner)).await.is_ok();
-        (is_proven || !needs_proof.get()).then(|| self.catalog())
+        let current = self.mirror.current_for(tenant, |home| links.account_revision(home, tenant));
+        timeout(PROVE_WITHIN, current).await.ok().map(|_| self.catalog())
     }
 
     /// Has every change that was acknowledged before this call. `None` if etcd is out of reach.
