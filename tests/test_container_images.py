@@ -9,6 +9,7 @@ import shutil
 import signal
 import tarfile
 import threading
+import time
 from contextlib import ExitStack
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -473,6 +474,7 @@ def test_a_node_that_has_lost_its_lease_cannot_fail_the_pull(cluster, tenant, re
         cluster.signal(puller, signal.SIGCONT)
     eventually(lambda: not is_pulling(puller) or len(turns) > 2)
     cluster.until_ready(puller["name"])
+    time.sleep(5)  # Nothing shows when it has tried to record its failure.
 
     def has_ended():
         for turn in turns:

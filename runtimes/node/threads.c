@@ -29,6 +29,7 @@
 #define MAX_THREADS 1040
 // Room for the parking handler's own frame, beneath which a restored thread's first few calls are made.
 #define HANDLER_FRAME_BYTES 512
+#define THREAD_FLAGS (CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD | CLONE_SYSVSEM)
 
 struct thread {
   ucontext_t *registers;
@@ -146,14 +147,29 @@ static int resume(void *argument) {
   __builtin_unreachable();
 }
 
+static int do_nothing(void *argument) { return 0; }
+
+// V8 keeps each thread's first ID, and its recursive locks know their owner by that. So no thread of a clone may get an ID
+// that one had in the template. The kernel gives them out in order.
+static void use_up_old_ids(void) {
+  static _Alignas(16) char stack[4096];
+  pid_t last_id = getpid();
+  for (struct thread *thread = threads; thread < threads + thread_count; thread++) {
+    for (pid_t count = *id_in(thread->storage) - last_id; count > 0; count--) {
+      MUST((last_id = clone(do_nothing, stack + sizeof stack, THREAD_FLAGS | CLONE_VFORK, NULL)) > 0);
+      while (!tgkill(getpid(), last_id, 0)) usleep(10);
+    }
+  }
+}
+
 void threads_restore(void) {
   // The same flags as `pthread_create`. The kernel stores the new ID where glibc keeps it, and clears it at exit.
-  const int flags = CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD | CLONE_SYSVSEM | CLONE_SETTLS |
-                    CLONE_PARENT_SETTID | CLONE_CHILD_CLEARTID;
+  const int flags = THREAD_FLAGS | CLONE_SETTLS | CLONE_PARENT_SETTID | CLONE_CHILD_CLEARTID;
   // A new thread inherits this mask, and gets its own back as it returns from the signal.
   sigset_t all_signals, mask;
   sigfillset(&all_signals);
   sigprocmask(SIG_SETMASK, &all_signals, &mask);
+  use_up_old_ids();
   // None may be left out, because glibc still lists it, and calls such as `setgid` wait for every listed thread.
   for (struct thread *thread = threads; thread < threads + thread_count; thread++) {
     pid_t *id = id_in(thread->storage);

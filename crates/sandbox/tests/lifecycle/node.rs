@@ -20,6 +20,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         the_buffers_of_unknown_code_are_never_changed,
         startup_snapshot_callbacks_run_between_the_functions_own_hooks,
         hundreds_of_node_clones_in_a_row_all_work,
+        no_thread_of_a_clone_has_an_id_of_its_templates,
         a_node_clone_has_four_threads_until_it_needs_the_pool,
         a_node_template_that_cannot_be_cloned_says_why,
         a_node_template_waits_for_work_on_other_threads,
@@ -90,6 +91,15 @@ async fn hundreds_of_node_clones_in_a_row_all_work(bench: &Bench) {
     for _ in 0..300 {
         result(&invoke(&mut bench.clone_of(&template).await, json!({"check": "quickHealth"})).await);
     }
+}
+
+async fn no_thread_of_a_clone_has_an_id_of_its_templates(bench: &Bench) {
+    let source =
+        "const others = () => require('fs').readdirSync('/proc/self/task').filter((id) => id != process.pid);
+        const before = others();
+        exports.handler = async () => Math.min(...others()) > Math.max(...before)";
+    let mut clone = bench.clone_of(&bench.snap_start("app.js", source).await.unwrap()).await;
+    assert_eq!(result(&invoke(&mut clone, json!({})).await), true);
 }
 
 async fn a_node_clone_has_four_threads_until_it_needs_the_pool(bench: &Bench) {

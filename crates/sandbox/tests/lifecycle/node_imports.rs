@@ -124,7 +124,7 @@ impl Case {
             return Err(format!("its name ends in (fails) if and only if it does, but it gave {}", fresh[0]));
         }
         let keys = fresh.iter().chain(&clones).flat_map(|seen| seen.as_object().unwrap().keys());
-        for key in keys {
+        for key in std::iter::once(FAILURE).chain(keys.map(String::as_str)) {
             let [expected, found] =
                 [&fresh, &clones].map(|all| all.iter().map(|seen| &seen[key]).collect::<HashSet<_>>());
             let is_alike = match expected.len() {
@@ -160,6 +160,7 @@ impl Case {
 async fn observe(bench: &Bench, start: impl Future<Output = Result<Sandbox, StartError>>) -> Value {
     let failure = |outcome: &Outcome| {
         let error: Value = serde_json::from_slice(&outcome.payload).unwrap();
+        eprintln!("a sandbox that failed had printed {:?}", bench.printed.borrow());
         json!({FAILURE: [error["errorType"], error["errorMessage"]]})
     };
     bench.printed.take();
