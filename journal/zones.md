@@ -43,7 +43,7 @@ average of 50 to 70, and the two changes were not measured apart.
 ## Not done
 
 - A small pool always has twice its limit, so a limit of 1 or 2 can get nothing for 25 s. Less would make an idle function's first invoke wait for a quorum.
-- Planned hand-overs even out placement nodes, not zones, and do not know that a zone is drained.
+- Planned hand-overs even out placement nodes, not zones.
 - Five etcd members. The [start gate](start-gate.md), and believing what two members say, are argued for three.
 
 ## A spare that was passed over

@@ -10,7 +10,7 @@ from signal import SIGCONT, SIGKILL, SIGSTOP
 
 import pytest
 from botocore.exceptions import BotoCoreError, ClientError
-from harness import INVOKE, SAMPLE, Caller, Http2, at_once, browse, dial, eventually
+from harness import INVOKE, SAMPLE, Caller, Hold, Http2, at_once, browse, dial, eventually
 from harness.bucket import bucket_down
 from harness.cluster import is_ready
 
@@ -179,17 +179,18 @@ def test_a_stopped_workers_sandbox_is_dead_before_its_slot_is_given_away(own_clu
     tenant.client.put_function_concurrency(FunctionName="sample", ReservedConcurrentExecutions=1)
     tenant.invoke()
 
+    hold = Hold()
     with ThreadPoolExecutor(1) as pool:
-        stranded = pool.submit(tenant.invoke, event={"print": "begun", "sleep_ms": 600_000})
-        eventually(lambda: "begun" in tenant.cli("logs", "sample").stdout)
+        stranded = pool.submit(tenant.invoke, event=hold.event)
+        eventually(lambda: hold.runs)
         (host,) = (host for host in cluster.status()["hosts"] if host["resident"])
         (worker,) = (node for node in cluster.nodes("worker") if node["name"] == host["worker"])
         cluster.signal(worker, SIGSTOP)
-        assert pythons_under(worker)
+        assert hold.runs
         assert stranded.result().error["errorType"] in ("Sandbox.Timedout", "Lanternfish.OutcomeUnknown")
 
     assert eventually(lambda: attempt(tenant.invoke)).result["runs"] == 1
-    assert not pythons_under(worker)
+    assert not hold.runs
 
     cluster.signal(worker, SIGCONT)
     others = [node for node in cluster.nodes("worker") if node != worker]

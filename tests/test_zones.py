@@ -3,8 +3,8 @@
 from concurrent.futures import ThreadPoolExecutor
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
-from harness import Load, eventually
-from test_outages import attempt, pythons_under
+from harness import Hold, Load, eventually
+from test_outages import attempt
 
 
 def owners_zone(cluster):
@@ -26,26 +26,32 @@ def begin_run(pool, tenant, sleep_ms):
     return run
 
 
+def hold_run(pool, tenant, hold):
+    run = pool.submit(tenant.invoke, event=hold.event)
+    eventually(lambda: hold.runs)
+    return run
+
+
 def test_a_paused_zones_run_is_dead_before_its_slot_is_given_away(own_cluster):
     cluster = own_cluster("--zones", 3, "--partitions", 1, "--placements", 3, "--workers", 3)
     tenant, other = cluster.new_tenant(concurrency=1), cluster.new_tenant()
     tenant.deploy(Timeout=900)
     other.deploy(Timeout=900)
     # zone-2 has no front-end, so the clients can tell what becomes of their runs.
-    zone, worker = nodes_in(cluster, "zone-2"), cluster.node("worker-2")
+    zone = nodes_in(cluster, "zone-2")
 
-    with ThreadPoolExecutor() as pool:
+    with ThreadPoolExecutor() as pool, Hold() as hold:
         cluster.cli("worker", "drain", "--force", "worker-0", "worker-1")
-        stranded = begin_run(pool, tenant, 600_000)
+        stranded = hold_run(pool, tenant, hold)
         cluster.cli("worker", "resume", "worker-0", "worker-1")
         cluster.cli("partition", "hand-over", 0, "--to", "placement-2")
         for node in zone:
             cluster.signal(node, SIGSTOP)
         spared = pool.submit(other.invoke, event={"sleep_ms": 23_000})
-        assert pythons_under(worker) and not attempt(tenant.invoke)
+        assert hold.runs and not attempt(tenant.invoke)
 
         assert eventually(lambda: attempt(tenant.invoke)).result["runs"] == 1
-        assert not pythons_under(worker)
+        assert not hold.runs
         assert spared.result().result["runs"] == 1
 
         for node in zone:
@@ -66,17 +72,17 @@ def test_retiring_a_zone_that_is_only_paused_exceeds_no_limit(machines):
     tenant = machines.new_tenant(concurrency=1)
     tenant.deploy(Timeout=900)
 
-    with ThreadPoolExecutor() as pool:
+    with ThreadPoolExecutor() as pool, Hold() as hold:
         machines.cli("worker", "drain", "--force", "worker-0", "worker-1")
-        begin_run(pool, tenant, 60_000)
+        hold_run(pool, tenant, hold)
         machines.cli("worker", "resume", "worker-0", "worker-1")
         worker = paused.node("worker-2")
         paused.signal(worker, SIGSTOP)
         try:
             eventually(lambda: "zone-2" not in serving_zones(machines))
-            assert pythons_under(worker)
+            assert hold.runs
             machines.cli("zone", "retire", "zone-2")
-            assert tenant.invoke().result and not pythons_under(worker)
+            assert tenant.invoke().result and not hold.runs
         finally:
             paused.signal(worker, SIGCONT)
 

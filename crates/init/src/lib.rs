@@ -17,6 +17,7 @@ mod gate;
 mod greeting;
 mod http;
 mod jail;
+mod kill_orders;
 mod launch;
 pub mod mailbox;
 mod nat64;
@@ -50,6 +51,8 @@ use anyhow::{Context, anyhow};
 pub use build_error::{BuildCause, BuildError};
 pub use egress::EgressPolicy;
 pub use greeting::{Greeting, PERMIT_LIFETIME};
+use kill_orders::Killer;
+pub use kill_orders::{KILL_ORDER_TIMEOUT, KillOrders};
 pub use launch::{AccountKey, EXTENSIONS_DIR, IMAGE_DIRS, Launch, MAX_EXTENSIONS};
 use linux::cgroup::Cgroup;
 use linux::{message, sys};
@@ -61,6 +64,7 @@ use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 use rustix::io::retry_on_intr;
 use rustix::process::{self, PidfdFlags, Signal, WaitOptions};
 use rustix::thread::UnshareFlags;
+use rustix::time::timerfd_gettime;
 pub use sandbox_init::can_give_out_user_ids;
 use serde::{Deserialize, Serialize};
 pub use socket_budget::{SOCK_DIAG_FD, SOCKSTAT_FD, count_sockets, max_sockets};
@@ -70,6 +74,8 @@ pub const MAX_OOM_SCORE: u32 = 1000;
 const PROGRAM_NAME: &str = "lanternfish-sandbox";
 /// For the guard, if it is sent `SIGSTOP` all the same. The lease protocol allows it 500 ms to kill.
 const MAX_STOP: Duration = Duration::from_millis(200);
+/// No run is listed with less time left than this.
+const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// What the worker tells its helper, once.
 #[derive(Serialize, Deserialize)]
@@ -111,7 +117,7 @@ pub fn tenants_oom_score() -> u32 {
 }
 
 /// Starts the guard, which starts the spawners. Dropping those ends them all.
-pub fn start(setup: &Setup, deadline: BorrowedFd) -> anyhow::Result<Spawners> {
+pub fn start(setup: &Setup, deadline: BorrowedFd, kill_orders: BorrowedFd) -> anyhow::Result<Spawners> {
     let (socket, far_socket) = UnixStream::pair()?;
     let (orders, far_orders): (_, Vec<_>) =
         (0..spawners::COUNT).map(|_| UnixStream::pair()).collect::<io::Result<_>>()?;
@@ -123,7 +129,7 @@ pub fn start(setup: &Setup, deadline: BorrowedFd) -> anyhow::Result<Spawners> {
         .stdout(Stdio::null())
         .spawn()
         .context("starting the guard")?;
-    let descriptors: Vec<_> = far_orders.iter().map(AsFd::as_fd).chain([deadline]).collect();
+    let descriptors: Vec<_> = far_orders.iter().map(AsFd::as_fd).chain([deadline, kill_orders]).collect();
     message::send(&socket, setup, &descriptors)?;
     let (ready, []) = message::receive::<Result<(), String>, 0>(&socket).context("starting the guard")?;
     if let Err(reason) = ready {
@@ -158,12 +164,15 @@ fn guard(worker: BorrowedFd) -> anyhow::Result<()> {
     process::setsid()?;
     sys::keep_continuing(MAX_STOP)?;
     rustix::thread::set_name(c"sandbox-helper")?;
-    let (setup, [orders @ .., deadline]) = message::receive::<_, { spawners::COUNT + 1 }>(worker)?;
+    let (setup, [orders @ .., deadline, kill_orders]) =
+        message::receive::<_, { spawners::COUNT + 2 }>(worker)?;
+    let mut killer = Killer::new(&kill_orders)?;
     let jail_config = JailConfig::new(setup).map_err(|error| format!("{error:#}"));
     message::send(worker, &jail_config.as_ref().map(drop), &[])?;
     let Ok(jail_config) = jail_config else { return Ok(()) };
 
-    // Each round is one keeper's life. A missed deadline ends it, and only the worker's going ends them all.
+    let mut next_look = None::<Duration>;
+    // Each round is one keeper's life. A run that can't be killed alone ends it, and only the worker's going ends them all.
     loop {
         let guard = process::pidfd_open(process::getpid(), PidfdFlags::empty())?;
         let (hang_up, alive) = rustix::pipe::pipe()?;
@@ -180,12 +189,29 @@ fn guard(worker: BorrowedFd) -> anyhow::Result<()> {
             PollFd::new(&deadline, PollFlags::IN),
             PollFd::new(&keeper_ended, PollFlags::IN),
         ];
-        retry_on_intr(|| poll(&mut causes, None))?;
-        // Reading clears an expiry. There may be none.
-        let _ = rustix::io::read(&deadline, &mut [0; 8]);
+        let is_overrun = loop {
+            let time_left = || next_look?.saturating_sub(linux::now()).try_into().ok();
+            retry_on_intr(|| poll(&mut causes, time_left().as_ref()))?;
+            // Reading clears an expiry. There may be none.
+            let _ = rustix::io::read(&deadline, &mut [0; 8]);
+            if !causes[0].revents().is_empty() || !causes[2].revents().is_empty() {
+                break false;
+            }
+            if !killer.has_had_orders() {
+                break true;
+            }
+            let has_succeeded = killer.kill_overdue(&jail_config.setup.cgroup);
+            // Until the worker sets the timer again, nothing else tells of the later runs.
+            let is_unset = timerfd_gettime(&deadline)?.it_value == Default::default();
+            let soon = linux::now() + LOOK_INTERVAL;
+            next_look = is_unset.then(|| killer.next_order().unwrap_or(soon).min(soon));
+            if !has_succeeded {
+                break true;
+            }
+        };
         process::kill_process(keeper, Signal::KILL)?;
         process::waitpid(Some(keeper), WaitOptions::empty())?;
-        if !causes[1].revents().is_empty() {
+        if is_overrun {
             let text =
                 "killed every sandbox, because a run was not known to be dead when its lease had ended";
             let _ = writeln!(io::stderr(), "{PROGRAM_NAME}: {text}");

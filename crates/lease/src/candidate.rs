@@ -17,8 +17,8 @@ const GRACE: Duration = Duration::from_millis(500);
 const TURN: Duration = Duration::from_millis(60);
 /// The same when the whole cell is starting, and the better candidate may not be up yet.
 const TURN_AT_START: Duration = Duration::from_millis(400);
-/// A node that was starved waits this much longer. It owns nothing, so it would otherwise be the first to bid.
-const WAIT_IF_STARVED: Duration = Duration::from_millis(200);
+/// A node that was starved, or is in a drained zone, waits this much longer. It owns nothing, so it would otherwise be the first to bid.
+const WAIT_IF_LAST: Duration = Duration::from_millis(200);
 /// A live owner takes retired hosts off its roster well within this. No host is left to complain of one that does not.
 const WAIT_IF_ALL_RETIRED: Duration = Duration::from_secs(5);
 const BID_AGAIN_AFTER: Duration = Duration::from_millis(100);
@@ -63,7 +63,7 @@ impl Candidate {
     pub fn tick(
         &mut self,
         config: &PlacementConfig,
-        was_starved: bool,
+        bids_last: bool,
         catalog: &Catalog,
         context: &mut Context,
     ) {
@@ -74,7 +74,7 @@ impl Candidate {
         }
         let urgent = self.complaints.values().any(|complaint| complaint.had_owner);
         let wait = if urgent { TURN } else { TURN_AT_START } * self.rank(config, catalog, context.zones);
-        let wait = if was_starved { wait + WAIT_IF_STARVED } else { wait };
+        let wait = if bids_last { wait + WAIT_IF_LAST } else { wait };
         if context.awake - *self.wanted_since.get_or_insert(context.awake) >= wait + self.doubt(catalog) {
             self.bid(config, catalog, context);
         }

@@ -30,8 +30,8 @@ pub struct Placement {
     unreachable: Unreachable,
     /// The node fills this in, if the cluster has zones.
     pub zones: Zones,
-    /// The node keeps this up to date, from its [`Balancer`](crate::balance::Balancer::was_starved).
-    pub was_starved: bool,
+    /// The node sets this if it [was starved](crate::balance::Balancer::was_starved), or its zone is drained.
+    pub bids_last: bool,
     queue: AcquireQueue,
 }
 
@@ -93,7 +93,7 @@ impl Placement {
             partitions,
             unreachable: Unreachable::new(),
             zones: Zones::default(),
-            was_starved: false,
+            bids_last: false,
             queue: AcquireQueue::default(),
         }
     }
@@ -281,7 +281,7 @@ impl Placement {
         };
         match &mut self.partitions[usize::from(partition.0)] {
             Standing::Candidate(candidate) => {
-                candidate.tick(&self.config, self.was_starved, &self.catalog, context);
+                candidate.tick(&self.config, self.bids_last, &self.catalog, context);
                 false
             }
             Standing::Owner(owner) => owner.tick(context),

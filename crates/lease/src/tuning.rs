@@ -187,6 +187,8 @@ pub const REBALANCE_AFTER: Duration = ms(10_000);
 pub const CUT_OFF_AFTER: Duration = ms(5000);
 /// A node waits this long for each partition that it owns before a trial, so that the least loaded bids first.
 pub const WAIT_PER_OWNED_PARTITION: Duration = ms(1000);
+/// A node in a drained zone waits this much longer than any other. A stopping owner waits for 5 s.
+pub const WAIT_IN_DRAINED_ZONE: Duration = ms(3000);
 /// A trial lasts for this many samples, and each of them must pass.
 pub const TRIAL_SAMPLES: usize = 3;
 /// The time between the beginnings of a node's trials doubles within these bounds, until it gains a partition.

@@ -309,3 +309,16 @@ fn a_node_remembers_for_some_minutes_that_it_was_starved() {
     assert_eq!(were_starved(region.run(90.0)), [true, false, false]);
     assert_eq!(were_starved(region.run(600.0)), [false; 3]);
 }
+
+#[test]
+fn a_node_in_a_drained_zone_takes_a_partition_only_if_no_other_can() {
+    let mut region = Region::new(3, &[0, 0, 1, 1]);
+    (region.demand, region.nodes[2].balancer.is_in_drained_zone) = (0.1, true);
+    assert_eq!(region.run(120.0).bids, 0);
+
+    region.nodes[0].balancer.begin_stopping();
+    assert_eq!(region.run(5.0).owners(), [1; 4]);
+
+    region.nodes[1].balancer.begin_stopping();
+    assert_eq!(region.run(5.0).owners(), [2; 4]);
+}

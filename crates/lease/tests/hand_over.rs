@@ -43,7 +43,7 @@ fn a_spare_that_was_starved_bids_only_after_a_node_that_has_a_partition_already(
             keep_alive: Duration::ZERO,
         };
         let mut placement = Placement::new(config, Arc::new(catalog.clone()), Time(0));
-        placement.was_starved = was_starved;
+        placement.bids_last = was_starved;
         let mut host = Host::new(host, Incarnation(1), ([127, 0, 0, 1], 1).into(), None, 1, Time(0));
         let bids = |tick: &u32| {
             let (now, mut said, mut out) = (Time(0) + OWNER_TICK * *tick, Vec::new(), Vec::new());

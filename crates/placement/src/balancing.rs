@@ -8,7 +8,7 @@ use catalog::Mirror;
 use lease::balance::{Balancer, Sample, StallMeter, ThreadReading};
 use lease::time::PLACEMENT_LINK_SILENCE;
 use metrics::{counter, gauge};
-use model::{PlacementId, Role, Topology};
+use model::{HostId, PlacementId, Role, Topology};
 use protocol::{HandOver, HandOverReason, NodeReport};
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
@@ -25,6 +25,8 @@ const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct Balancing {
     node: Rc<Node>,
     mirror: Mirror,
+    /// Those of this node's zone, if it has one.
+    hosts_in_zone: Vec<HostId>,
     meter: RefCell<StallMeter>,
     balancer: RefCell<Balancer>,
     peers: RefCell<FxHashMap<PlacementId, Sender<NodeReport>>>,
@@ -33,8 +35,17 @@ pub struct Balancing {
 impl Balancing {
     pub fn start(node: Rc<Node>, mirror: Mirror, topology: &Topology, identity: &Identity) -> Rc<Self> {
         let meter = RefCell::new(StallMeter::new(read_thread()));
-        let this =
-            Rc::new(Self { node, mirror, meter, balancer: RefCell::default(), peers: RefCell::default() });
+        let zone = topology.with_role(Role::Placement).nth(node.id.0.into()).and_then(model::Node::zone_id);
+        let in_zone = topology.nodes.iter().filter(|it| zone.is_some() && it.zone_id() == zone);
+        let hosts_in_zone = in_zone.flat_map(|it| &it.hosts).map(|host| host.id).collect();
+        let this = Rc::new(Self {
+            node,
+            mirror,
+            hosts_in_zone,
+            meter,
+            balancer: RefCell::default(),
+            peers: RefCell::default(),
+        });
         let nodes = (0..).map(PlacementId).zip(topology.addresses(Role::Placement));
         for (peer, address) in nodes.filter(|&(id, _)| id != this.node.id) {
             let (this, identity) = (this.clone(), identity.clone());
@@ -88,8 +99,10 @@ impl Balancing {
         balancer.note_etcd(self.mirror.reaches_etcd());
         let was_on_trial = balancer.is_on_trial();
         self.node.step(|placement, now, out| {
+            let has_order = |host| placement.catalog().host_orders.contains_key(host);
+            balancer.is_in_drained_zone = !self.hosts_in_zone.is_empty() && self.hosts_in_zone.iter().all(has_order);
             let (report, bid) = balancer.step(sample, &placement.owned(now), links, placement.catalog(), now);
-            placement.was_starved = balancer.was_starved(now);
+            placement.bids_last = balancer.was_starved(now) || balancer.is_in_drained_zone;
             self.peers.borrow().values().for_each(|peer| peer.send(&report));
             if let Some(HandOver { partition, reason, .. }) = bid {
                 tracing::info!(%partition, ?reason, "bidding for a partition that its owner wants to hand over");

@@ -19,6 +19,7 @@ mod class_archive;
 mod compile_cache;
 mod freezer;
 mod kernel_memory;
+mod kill_order;
 mod late_output;
 mod launch;
 mod log_writer;
@@ -41,7 +42,9 @@ mod tuning;
 mod worker_thread;
 
 pub use account::{Account, Accounts};
+pub use init::KILL_ORDER_TIMEOUT;
 pub use init::{AccountKey, Greeting, enter_if_helper};
+pub use kill_order::KillOrder;
 pub use launch::Folders;
 pub use log_writer::LogWriter;
 pub use machine::{Blank, Machine, StartError, clean_up, descriptors_per_sandbox};

@@ -7,6 +7,7 @@ use std::net::{Ipv4Addr, TcpListener};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream as BlockingStream;
 use std::path::{Path, PathBuf};
+use std::rc::Rc;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, Weak};
 use std::time::Duration;
@@ -30,6 +31,7 @@ use crate::class_archive::{ClassArchives, Sharing};
 use crate::compile_cache::CompileCaches;
 use crate::freezer::Freezer;
 use crate::kernel_memory::KernelMemory;
+use crate::kill_order::{KillOrder, KillOrderTable};
 use crate::launch::{self, Folders, find_extensions};
 use crate::resources::Resources;
 use crate::runtime::InstalledRuntime;
@@ -61,6 +63,7 @@ struct Inner {
     network_grants: Arc<NetworkGrants>,
     spawners: Spawners,
     deadline: OwnedFd,
+    kill_orders: Arc<KillOrderTable>,
     cgroup: Arc<OwnedCgroup>,
     /// Holds every clone spawner, and the init of each clone until that clone is built.
     clone_builders: Arc<OwnedCgroup>,
@@ -138,8 +141,11 @@ impl Machine {
             egress: EgressPolicy::new(config),
             rootless,
         };
+        let seats = config.node.hosts.len().max(1) * usize::from(config.settings.sandboxes_per_host.max(1));
+        let (kill_orders, table) = KillOrderTable::new(Cgroup::clone(&cgroup), seats)?;
         let inner = Inner {
-            spawners: init::start(&setup, deadline.as_fd())?,
+            kill_orders,
+            spawners: init::start(&setup, deadline.as_fd(), table.as_fd())?,
             runtimes: Mutex::default(),
             class_archives: ClassArchives::new(runtime_files_dir.clone(), &config.settings),
             runtime_files_dir,
@@ -390,9 +396,15 @@ impl Machine {
         self.0.cgroup.cached_file_bytes()
     }
 
-    /// The dead man's switch: at this [time](linux::now), unless this is called again first, every sandbox is
-    /// killed, even if this process is stopped. New ones can be started afterwards. It costs one system call.
-    pub fn kill_all_at(&self, time: Option<Duration>) {
+    /// Lists a run for the guard, whose [timer](Self::set_guard) must be set no later than `time`. Each seat may have one at once.
+    pub fn order_kill(&self, sandbox: &mut Sandbox, time: Duration) -> Rc<KillOrder> {
+        sandbox.order_kill(&self.0.kill_orders, time)
+    }
+
+    /// The dead man's switch: from this [time](linux::now) until this is called again, the guard carries out [orders](Self::order_kill),
+    /// even if this process is stopped. If it can't, or was never given any, it kills every sandbox. New ones can be started afterwards.
+    /// It costs one system call.
+    pub fn set_guard(&self, time: Option<Duration>) {
         // To the kernel, zero means never.
         let time = time.map_or(Duration::ZERO, |time| time.max(Duration::from_nanos(1)));
         let it_value = time.try_into().unwrap_or(Timespec { tv_sec: i64::MAX, tv_nsec: 0 });

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::os::unix::process::ExitStatusExt;
 use std::pin::pin;
 use std::process::ExitStatus;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::task::Poll;
@@ -25,6 +25,7 @@ use crate::account::OpenAccount;
 use crate::class_archive::Archive;
 use crate::compile_cache::{CompileCaches, KeptCache};
 use crate::freezer::FreezerHandle;
+use crate::kill_order::{KillOrder, KillOrderTable};
 use crate::machine::{Init, StartError};
 use crate::mailbox::{Mailbox, Mailboxes, Posted};
 use crate::oom::{self, OomCounts, OomKill};
@@ -61,6 +62,7 @@ pub struct Sandbox {
     peak_memory: PeakMemory,
     oom_counts: OomCounts,
     stalls: Rc<Stalls<Duration>>,
+    kill_order: Weak<KillOrder>,
     channel: Socket,
     mailbox: Option<Mailbox>,
     /// What arrived together with an early result, and after it.
@@ -309,9 +311,16 @@ impl Sandbox {
     pub fn is_usable(&mut self) -> bool {
         self.in_step = self.in_step
             && !self.freezer_handle.was_killed()
+            && !self.freezer_handle.cgroup().killed_by_platform.load(Ordering::SeqCst)
             && self.channel.is_silent()
             && self.mailbox.as_ref().is_none_or(Mailbox::is_silent);
         self.in_step
+    }
+
+    pub(crate) fn order_kill(&mut self, table: &Arc<KillOrderTable>, time: Duration) -> Rc<KillOrder> {
+        let order = Rc::new(table.place(self.freezer_handle.cgroup(), time));
+        self.kill_order = Rc::downgrade(&order);
+        order
     }
 
     pub fn monitor(&self) -> Monitor {
@@ -379,6 +388,7 @@ impl Sandbox {
             oom_counts: OomCounts::new(freezer_handle.cgroup()),
             stalls: thread_stalls(),
             channel: Socket::new(channel)?,
+            kill_order: Weak::new(),
             mailbox: None,
             unread: Vec::new(),
             stream_type: None,
@@ -665,7 +675,9 @@ impl Sandbox {
     /// A tenant can make its sandbox's end look like anything, so only the platform's own records count as evidence.
     fn was_killed_by_platform(&self) -> bool {
         let mut cgroups = self.freezer_handle.cgroup().within_tenant();
-        self.init.keeper.has_died() || cgroups.any(|cgroup| cgroup.killed_by_platform.load(Ordering::SeqCst))
+        self.init.keeper.has_died()
+            || self.kill_order.upgrade().is_some_and(|order| order.is_carried_out())
+            || cgroups.any(|cgroup| cgroup.killed_by_platform.load(Ordering::SeqCst))
     }
 
     /// Nothing inside a pid namespace can kill its init. A clone's can be killed by its template, though, and a `SnapStart`

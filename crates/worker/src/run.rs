@@ -136,7 +136,7 @@ impl<B: Backend> Worker<B> {
         let (watch, began, outcome) = loop {
             // The order matters. Were we stopped between reading the clock and handing over the payload, only a
             // guard that was already set would end the run in time.
-            let watch = self.watch(&run.lease, id);
+            let watch = self.watch(&run.lease, id, &mut sandbox);
             let (began, last_start) = (now(), run.start_by.min(watch.expiry));
             let is_too_late = run.is_too_late(arrived, began) || began >= watch.expiry;
             let Some(permitted_until) = permit.start_by(began).filter(|_| !is_too_late) else {

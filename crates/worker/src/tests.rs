@@ -28,7 +28,7 @@ struct Fake {
     code_arrives: Semaphore,
     init_ends: Semaphore,
     starts: Cell<u64>,
-    kill_all_at: Cell<Option<Time>>,
+    guard_fires_at: Cell<Option<Time>>,
     /// Reported until the sandboxes have been measured.
     shortfall: Cell<i64>,
     /// The sandboxes numbered up to this have died.
@@ -90,8 +90,8 @@ impl Backend for Fake {
         1
     }
 
-    fn kill_all_at(&self, time: Option<Time>) {
-        self.kill_all_at.set(time);
+    fn set_guard(&self, time: Option<Time>) {
+        self.guard_fires_at.set(time);
     }
 
     fn memory(&self, _: u64, accounted: Option<u64>) -> Option<MemoryReading> {
@@ -171,7 +171,7 @@ async fn with_admitted_worker(test: impl AsyncFnOnce(Rig)) {
         code_arrives: Semaphore::new(1),
         init_ends: Semaphore::new(1),
         starts: Cell::default(),
-        kill_all_at: Cell::default(),
+        guard_fires_at: Cell::default(),
         shortfall: Cell::default(),
         dead_up_to: Arc::default(),
     };
@@ -309,7 +309,7 @@ async fn a_run_that_is_read_after_its_callers_deadline_never_begins() {
 async fn the_guard_is_set_while_a_run_lives_and_only_then() {
     with_admitted_worker(async |rig| {
         let run = rig.lease(0, 1, BRIEF * 5, AMPLE);
-        let (end, guard) = (run.lease.end, &rig.worker.backend.kill_all_at);
+        let (end, guard) = (run.lease.end, &rig.worker.backend.guard_fires_at);
         let reply = spawn_local(rig.begin(run));
 
         until(|| guard.get().is_some()).await;
@@ -336,7 +336,7 @@ async fn a_lease_that_has_lapsed_does_not_start() {
 async fn a_renewal_that_is_just_too_late_leaves_a_lapsed_run_its_time_to_die() {
     with_admitted_worker(async |rig| {
         let mut run = rig.lease(0, 1, AMPLE, AMPLE);
-        let (lapse, guard) = (now() + BRIEF * 15, &rig.worker.backend.kill_all_at);
+        let (lapse, guard) = (now() + BRIEF * 15, &rig.worker.backend.guard_fires_at);
         rig.renew(lapse);
         run.lease.renew_by = now() + BRIEF;
         spawn_local(rig.begin(run));
@@ -345,7 +345,7 @@ async fn a_renewal_that_is_just_too_late_leaves_a_lapsed_run_its_time_to_die() {
         rig.renew(now() + AMPLE);
         rig.worker.tend_watchdog();
 
-        // The guard kills every sandbox of the worker, so it must not fire while this one is being killed.
+        // The guard may kill every sandbox of the worker, so it must not fire while this one is being killed.
         assert!(guard.get() > Some(lapse + GUARD_GRACE / 2));
     })
     .await;

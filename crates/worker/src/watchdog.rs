@@ -8,6 +8,7 @@ use lease::Time;
 use lease::time::GUARD_GRACE;
 use protocol::Lease;
 use rustc_hash::FxHashMap;
+use sandbox::{KILL_ORDER_TIMEOUT, KillOrder};
 use scheduler::SandboxId;
 use tokio::task::spawn_blocking;
 
@@ -30,6 +31,7 @@ struct WatchedRun {
     /// The latest that the lease has had. The host forgets when a lease lapsed, once it is renewing others again.
     expiry: Time,
     is_killed: bool,
+    order: Option<Rc<KillOrder>>,
 }
 
 /// Hold it for as long as the run's code may be working on its payload.
@@ -41,13 +43,14 @@ pub struct Watch {
 }
 
 impl<B: Backend> Worker<B> {
-    pub fn watch(&self, lease: &Lease, sandbox: SandboxId) -> Watch {
+    pub fn watch(&self, lease: &Lease, sandbox: SandboxId, body: &mut B::Sandbox) -> Watch {
         let Watchdog { runs, set_for } = &self.guard;
         let expiry = self.state.borrow().scheduler.expiry(lease);
-        runs.borrow_mut().insert(sandbox, WatchedRun { lease: *lease, expiry, is_killed: false });
+        let order = self.backend.order_kill(body, kill_time(expiry));
+        runs.borrow_mut().insert(sandbox, WatchedRun { lease: *lease, expiry, is_killed: false, order });
         if set_for.get().is_none_or(|set_for| kill_time(expiry) < set_for) {
             set_for.set(Some(kill_time(expiry)));
-            self.backend.kill_all_at(set_for.get());
+            self.backend.set_guard(set_for.get());
         }
         Watch { runs: runs.clone(), sandbox, expiry }
     }
@@ -58,8 +61,12 @@ impl<B: Backend> Worker<B> {
         let (state, now) = (self.state.borrow(), now());
         let mut earliest = None::<Time>;
         for (id, run) in self.guard.runs.borrow_mut().iter_mut() {
-            run.expiry = run.expiry.max(state.scheduler.expiry(&run.lease));
-            let expiry = run.expiry;
+            let expiry = run.expiry.max(state.scheduler.expiry(&run.lease));
+            if std::mem::replace(&mut run.expiry, expiry) != expiry
+                && let Some(order) = &run.order
+            {
+                order.postpone(kill_time(expiry).into());
+            }
             earliest = Some(earliest.map_or(expiry, |earliest| earliest.min(expiry)));
             // A run that reaches its lease's end has timed out, and its sandbox sees to that.
             if (expiry..run.lease.end).contains(&now)
@@ -72,13 +79,13 @@ impl<B: Backend> Worker<B> {
         }
         let kill_at = earliest.map(kill_time);
         if self.guard.set_for.replace(kill_at) != kill_at {
-            self.backend.kill_all_at(kill_at);
+            self.backend.set_guard(kill_at);
         }
     }
 }
 
 fn kill_time(expiry: Time) -> Time {
-    Time((expiry + GUARD_GRACE).0 / STEP_US * STEP_US)
+    Time((expiry + (GUARD_GRACE - KILL_ORDER_TIMEOUT)).0 / STEP_US * STEP_US)
 }
 
 impl Drop for Watch {

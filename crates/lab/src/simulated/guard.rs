@@ -1,4 +1,4 @@
-//! Stands in for the guard process, which kills all of a stopped worker's sandboxes.
+//! Stands in for the guard process, as it is at its worst, when it kills all of a stopped worker's sandboxes.
 //!
 //! Timers stop with their process, so this finds out afterwards that the real one would have fired.
 

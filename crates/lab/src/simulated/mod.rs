@@ -129,7 +129,7 @@ impl Backend for Simulated {
         START_PERMITS_PER_HOST * self.hosts.max(1)
     }
 
-    fn kill_all_at(&self, time: Option<Time>) {
+    fn set_guard(&self, time: Option<Time>) {
         self.guard.set(time, now());
     }
 

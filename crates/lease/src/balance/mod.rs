@@ -37,6 +37,8 @@ pub struct Balancer {
     starved_at: Option<Time>,
     is_cut_from_etcd: bool,
     is_stopping: bool,
+    /// Its zone is about to be taken down, so it takes a partition only from an owner in trouble, and only if no other node does.
+    pub is_in_drained_zone: bool,
 }
 
 /// A partition that this node owns.
@@ -65,6 +67,7 @@ impl Default for Balancer {
             starved_at: None,
             is_cut_from_etcd: false,
             is_stopping: false,
+            is_in_drained_zone: false,
         }
     }
 }
@@ -174,6 +177,9 @@ impl Balancer {
             (self.proposed_since, self.trial) = (None, None);
             return None;
         };
+        let waited = now - *self.proposed_since.get_or_insert(now);
+        let handicap = if self.is_in_drained_zone { WAIT_IN_DRAINED_ZONE } else { Duration::ZERO };
+        let waited = waited.checked_sub(handicap)?;
         let (wait, max_stalled_percent) = match proposal.reason {
             HandOverReason::Starved { stalled_percent } => {
                 (Duration::ZERO, (stalled_percent / 3).max(STARVED_PERCENT / 2))
@@ -186,13 +192,12 @@ impl Balancer {
                     peer.proposal.is_none() && usize::from(peer.partitions) < self.owned.len()
                 };
                 let goes_first = !self.peers.values().any(|(peer, _)| owns_fewer(peer));
-                let waited = now - *self.proposed_since.get_or_insert(now);
                 return (goes_first || waited >= WAIT_PER_OWNED_PARTITION).then_some(proposal);
             }
         };
         let Some(trial) = &mut self.trial else {
             let wait = wait + WAIT_PER_OWNED_PARTITION * self.owned.len() as u32;
-            if now - *self.proposed_since.get_or_insert(now) >= wait && self.next_trial.is_over(now) {
+            if waited >= wait && self.next_trial.is_over(now) {
                 self.next_trial.begin(now);
                 self.trial = Some(Vec::new());
             }
@@ -226,6 +231,7 @@ impl Balancer {
                 HandOverReason::Starved { .. } => is_rested,
                 HandOverReason::CutOff | HandOverReason::Stopping => true,
                 HandOverReason::LacksCaller => links.callers > peer.links.callers,
+                HandOverReason::Surplus if self.is_in_drained_zone => false,
                 HandOverReason::Surplus => is_rested && self.owned.len() + 2 <= usize::from(peer.partitions),
             };
             (is_as_connected && helps).then_some(((is_urgent, peer.partitions), proposal))

@@ -24,6 +24,8 @@ pub struct Accounts {
     versions: Table<VersionId, TenantId>,
     pub provisions: Table<VersionId, Provision>,
     pub bounds: Table<VersionId, Bound>,
+    /// Each tenant's, as far as this owner has seen. Tenants that have none are left out.
+    rolled_back_from: Table<TenantId, BTreeSet<VersionId>>,
     /// The versions that keep templates without any traffic, sorted by ID. Tenants that have none are left out.
     pub standby: BTreeMap<TenantId, Vec<Standby>>,
     /// Those of them that have appeared since this owner took over, and have not had a template ordered yet.
@@ -123,6 +125,7 @@ impl Accounts {
             versions: Table::default(),
             provisions: Table::default(),
             bounds: Table::default(),
+            rolled_back_from: Table::default(),
             standby: BTreeMap::new(),
             newly_templated: BTreeSet::new(),
             recompiled: BTreeSet::new(),
@@ -285,18 +288,27 @@ impl Accounts {
     fn put_in_force(&mut self, tenant: TenantId, terms: Option<Terms>) {
         self.pending_versions.remove(&tenant);
         let previous = self.standby.remove(&tenant).unwrap_or_default();
-        for version in self.in_force.remove(&tenant).iter().flat_map(|terms| version_ids(&terms.account)) {
+        let (before, known) =
+            (self.in_force.remove(&tenant), self.rolled_back_from.remove(&tenant).unwrap_or_default());
+        for version in before.iter().flat_map(|terms| version_ids(&terms.account)) {
             self.versions.remove(&version);
             self.provisions.remove(&version);
             self.bounds.remove(&version);
         }
         if let Some(terms) = terms {
+            let mut rolled_back_from = BTreeSet::new();
             // A suspended tenant's versions count as obsolete, so their sandboxes and templates are destroyed.
             for function in terms.account.functions.values().filter(|_| !terms.account.tenant.is_suspended) {
                 self.versions.extend(function.versions().map(|version| (version.id, tenant)));
                 self.note_provisions(&terms, function);
-                self.bounds.extend(surplus::bounds(function));
+                if let Some(before) = before.as_ref().and_then(|it| it.account.functions.get(&function.name))
+                {
+                    rolled_back_from.extend(surplus::rolled_back_from(function, before, &known));
+                }
+                self.bounds.extend(surplus::bounds(function, &rolled_back_from));
             }
+            self.rolled_back_from
+                .extend((!rolled_back_from.is_empty()).then_some((tenant, rolled_back_from)));
             let planned = standby::plan(&terms);
             if !planned.is_empty() && !terms.account.tenant.is_suspended {
                 for version in planned.iter().map(|it| &it.of.version) {

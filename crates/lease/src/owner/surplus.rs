@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use model::{Function, FunctionId, VersionId, VersionNumber};
+use model::{Alias, Function, FunctionId, VersionId, VersionNumber};
 
 use super::member::MemberIndex;
 use super::seats::Seats;
@@ -21,9 +21,36 @@ pub struct Bound {
     is_left: bool,
 }
 
-pub fn bounds(function: &Function) -> impl Iterator<Item = (VersionId, Bound)> {
+/// The versions that a function's aliases have left without a trace in their histories: by a rollback, or as a canary.
+/// `known` are those as of `before`.
+pub fn rolled_back_from(
+    function: &Function,
+    before: &Function,
+    known: &BTreeSet<VersionId>,
+) -> Vec<VersionId> {
+    let earlier =
+        function.versions().take_while(|_| !known.is_empty()).map(|it| it.id).filter(|id| known.contains(id));
+    let left =
+        before.aliases.iter().filter_map(|(name, old)| Some((old, function.aliases.get(name)?))).flat_map(
+            |(old, new)| {
+                let leads_to = |alias: &Alias| [Some(alias.version), alias.canary.map(|it| it.version)];
+                leads_to(old)
+                    .into_iter()
+                    .filter(move |it| !leads_to(new).contains(it))
+                    .flatten()
+                    .filter(|it| !new.history.contains(it))
+            },
+        );
+    earlier.chain(left.filter_map(|number| Some(function.version(number)?.id))).collect()
+}
+
+pub fn bounds(
+    function: &Function,
+    rolled_back_from: &BTreeSet<VersionId>,
+) -> impl Iterator<Item = (VersionId, Bound)> {
     let aliases = || function.aliases.values();
     let mut left = BTreeSet::from_iter(aliases().flat_map(|alias| alias.history.iter().copied()));
+    left.extend(function.versions().filter(|it| rolled_back_from.contains(&it.id)).map(|it| it.number));
     for alias in aliases() {
         left.remove(&alias.version);
         alias.canary.inspect(|canary| _ = left.remove(&canary.version));

@@ -13,8 +13,10 @@ mod tmp_room;
 mod tree;
 
 use std::collections::HashSet;
+use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::Write;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
@@ -348,7 +350,18 @@ impl Cgroup {
         if self.memory.join(FILE).exists() { write(&self.memory, FILE, -1) } else { Ok(()) }
     }
 
+    /// Where it is beneath `ancestor`.
+    pub fn path_from(&self, ancestor: &Self) -> &Path {
+        let rest = self.unified.as_os_str().as_bytes().strip_prefix(ancestor.unified.as_os_str().as_bytes());
+        OsStr::from_bytes(rest.and_then(|it| it.strip_prefix(b"/")).expect("it is beneath that cgroup"))
+            .as_ref()
+    }
+
     fn child(&self, name: &str) -> Self {
+        self.descendant(name.as_ref())
+    }
+
+    pub fn descendant(&self, name: &Path) -> Self {
         let [unified, cpu, memory, pids] =
             [&self.unified, &self.cpu, &self.memory, &self.pids].map(|dir| dir.join(name));
         Self { unified, cpu, memory, pids }

@@ -65,3 +65,14 @@ fn a_tenant_is_served_if_etcd_fails_just_as_it_is_handed_over() {
 
     assert_eq!(world.try_to_buy(), Ok(Success));
 }
+
+#[test]
+#[should_panic = "PlatformError"]
+fn a_run_whose_worker_wakes_within_its_lease_is_answered() {
+    let mut world = World::selling(workers(3), 1, 60);
+    let checkout = world.buy(secs(5));
+
+    world.inflict(Fault::Pause(world.worker_of(checkout), secs(17)));
+
+    assert_eq!(world.outcome(checkout), Ok(Success));
+}

@@ -199,12 +199,12 @@ async fn a_sandbox_that_dies_while_idle_is_noticed(bench: &Bench) {
 async fn the_switch_kills_all_and_then_lets_more_start(bench: &Bench) {
     let name = unique_name();
     let (mut sandbox, cgroup) = with_a_child(bench, &name).await;
-    bench.machine.kill_all_at(Some(linux::now() + Duration::from_millis(500)));
-    bench.machine.kill_all_at(None);
+    bench.machine.set_guard(Some(linux::now() + Duration::from_millis(500)));
+    bench.machine.set_guard(None);
     eventually("it is frozen", || is_frozen(&cgroup)).await;
     assert!(sandbox.is_usable());
 
-    bench.machine.kill_all_at(Some(linux::now()));
+    bench.machine.set_guard(Some(linux::now()));
     eventually("it is dead", || !sandbox.is_usable() && process_named(&name).is_none()).await;
     with_a_child(bench, &name).await;
 }
@@ -250,7 +250,7 @@ async fn a_killed_run_is_the_platforms_failure_unless_its_tenant_could_have_kill
         let kill = async {
             let cgroup = cgroup_of(&name).await;
             match killer {
-                "guard" => bench.machine.kill_all_at(Some(linux::now())),
+                "guard" => bench.machine.set_guard(Some(linux::now())),
                 "worker" => monitor.kill(),
                 _ => kill_from_outside(&cgroup),
             }
@@ -488,7 +488,7 @@ pub fn enter_if_worker() {
                 kill_process(only_child_of(getpid()), Signal::STOP).unwrap();
             }
             if then.starts_with("stop") {
-                bench.machine.kill_all_at(Some(linux::now() + Duration::from_millis(500)));
+                bench.machine.set_guard(Some(linux::now() + Duration::from_millis(500)));
                 kill_process(getpid(), Signal::STOP).unwrap();
             }
             std::future::pending().await

@@ -337,7 +337,7 @@ async fn an_idle_template_is_frozen_while_its_clones_still_connect(bench: &Bench
     eval(&mut clone, "connect()").await;
     eval(&mut bench.clone_of(&template).await, "connect()").await;
 
-    bench.machine.kill_all_at(Some(linux::now()));
+    bench.machine.set_guard(Some(linux::now()));
     eventually("both are dead", || !template.is_usable() && !clone.is_usable()).await;
 }
 

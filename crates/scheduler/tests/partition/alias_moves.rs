@@ -114,3 +114,23 @@ fn a_shift_orders_the_missing_sandboxes_ahead_of_its_runs_and_no_more() {
         assert_eq!(rig.seats_of(new), wanted);
     }
 }
+
+#[test]
+fn a_version_that_was_rolled_back_from_loses_its_idle_sandboxes() {
+    let (first, latest) = (VersionNumber::Published(1), VersionNumber::Latest);
+    let canary = Some(Canary { version: first, parts_per_million: 1, weight_bits: None });
+    for before in [alias(first, "moved"), Alias { canary, ..alias(latest, "canary") }] {
+        let Move { mut rig, new, .. } = Move::with_runs(0);
+        rig.set_alias(new, &before);
+        let grant = rig.acquire_as(new, Some(Qualifier::Version(first)), 0).unwrap();
+        let (lease, sandbox) = rig.present(grant);
+        rig.finish(lease, sandbox);
+        rig.wait(Duration::from_secs(12));
+        assert_eq!(rig.seats_of(new), 1);
+
+        rig.set_alias(new, &alias(latest, "rolled back"));
+
+        rig.wait(Duration::from_secs(2));
+        assert_eq!(rig.seats_of(new), 0);
+    }
+}

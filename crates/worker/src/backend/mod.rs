@@ -107,8 +107,13 @@ pub trait Backend: 'static {
     /// Returns once what the run printed would outlast this process.
     async fn until_logged(&self, _run: RequestId) {}
 
-    /// Has every sandbox killed at this time, even if this process is stopped. Replaces the last call.
-    fn kill_all_at(&self, time: Option<Time>);
+    /// Lets the guard kill this sandbox alone at that time. `None` if it can only kill them all.
+    fn order_kill(&self, _: &mut Self::Sandbox, _: Time) -> Option<std::rc::Rc<sandbox::KillOrder>> {
+        None
+    }
+
+    /// Has overdue runs killed from this time on, even if this process is stopped. Replaces the last call.
+    fn set_guard(&self, time: Option<Time>);
 
     /// `None` if sandboxes take no memory. The worker's `payload_bytes` count as theirs. `accounted` is the sum of all
     /// sandboxes' figures, if they were just measured. It tells their memory from the caches that dead ones have left.

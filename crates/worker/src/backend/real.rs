@@ -332,8 +332,12 @@ impl Backend for Real {
         self.logs.until_saved(run).await;
     }
 
-    fn kill_all_at(&self, time: Option<Time>) {
-        self.machine.kill_all_at(time.map(Into::into));
+    fn order_kill(&self, process: &mut Process, time: Time) -> Option<std::rc::Rc<sandbox::KillOrder>> {
+        Some(self.machine.order_kill(&mut process.sandbox, time.into()))
+    }
+
+    fn set_guard(&self, time: Option<Time>) {
+        self.machine.set_guard(time.map(Into::into));
     }
 
     fn memory(&self, payload_bytes: u64, accounted: Option<u64>) -> Option<MemoryReading> {
