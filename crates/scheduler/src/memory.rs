@@ -315,7 +315,8 @@ impl Scheduler {
             let held = self.ledger.bytes_by_tenant();
             let is_protected =
                 pool.busy + pool.idle.len() > 0 && held.values().max() > held.get(&pool.version.tenant);
-            let last_run = if is_protected { pool.last_used } else { Time(0) };
+            let used_until = if pool.busy > 0 { Time(u64::MAX) } else { pool.last_used };
+            let last_run = if is_protected { used_until } else { Time(0) };
             let mut template = candidate((id, last_wanted.earlier_by(IN_USE_FOR).max(last_run)), false);
             template.item.is_standby = true;
             return candidates.push(template);
