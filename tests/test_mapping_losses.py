@@ -100,23 +100,21 @@ def test_a_topic_that_is_made_anew_during_a_run_is_read_from_its_beginning(tenan
 
 
 def test_a_deleted_mappings_last_run_neither_undoes_a_reset_nor_overlaps_its_successor(tenant, brokers):
-    topic = brokers.topic(partitions=1)
-    topic.send([{"n": 0}, {"n": 1, "sleep": 6}])
-    began, uuid = time.monotonic(), connect(tenant, topic.source, BatchSize=1)
+    topic = brokers.topic(partitions=2)
+    topic.send([{"n": 0, "sleep": 6}, {"n": 1, "lane": 1}])
+    began, uuid = time.monotonic(), connect(tenant, topic.source)
     with topic.consumer() as consumer:
         eventually(lambda: numbers(tenant))
-        eventually(lambda: consumer.committed([TopicPartition(topic.name, 0)], 30)[0].offset >= 1)
         tenant.client.delete_event_source_mapping(UUID=uuid)
         consumer.commit(offsets=[TopicPartition(topic.name, 0, 0)], asynchronous=False)
-    if time.monotonic() > began + 4:
+    if time.monotonic() > began + 4.5:
         pytest.skip("the machine is too slow to reset the group during the run")
 
-    connect(tenant, topic.source, BatchSize=1)
+    connect(tenant, topic.source)
 
-    _, last, again, *_ = eventually(
-        lambda: len(it := runs(tenant)) >= 3 and sorted(it, key=lambda run: run["began"])
-    )
-    assert again["bodies"] == [{"n": 0}] and again["began"] >= last["ended"]
+    eventually(lambda: numbers(tenant).count(0) == 2)
+    first, again = sorted((run["began"], run["ended"]) for run in runs(tenant) if run["bodies"][0]["n"] == 0)
+    assert again[0] >= first[1]
 
 
 def test_a_tombstone_passes_a_filter_and_header_bytes_are_signed(tenant, brokers):

@@ -79,11 +79,14 @@ def test_a_tick_outwaits_a_full_backlog_and_a_takeover_meanwhile(cluster, tenant
     deploy(tenant, "stopped")
     tenant.client.put_function_concurrency(FunctionName="stopped", ReservedConcurrentExecutions=0)
     tenant.client.invoke(FunctionName="stopped", InvocationType="Event", Payload=" " * 900_000 + "{}")
+    # By the end of this tick's run, the dispatcher has counted that event.
+    create(tenant, "first", at(time.time()))
+    eventually(lambda: names(tenant))
     create(tenant, "large", at(time.time()), {"Input": " " * 200_000 + '{"name": "large"}'})
     assert "is waiting" in eventually(lambda: triggers(tenant)["large"]["last_error"])
     # This moves the shard's checkpoint on.
     create(tenant, "small", at(time.time() + 4))
-    eventually(lambda: names(tenant) == ["small"])
+    eventually(lambda: "small" in names(tenant))
     replace_dispatchers(cluster)
 
     tenant.client.delete_function_concurrency(FunctionName="stopped")

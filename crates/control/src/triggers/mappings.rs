@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{FromRequest, FromRequestParts, Request, State};
@@ -16,6 +17,7 @@ use model::{
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
+use tokio::time::{sleep, timeout};
 
 use super::{Others, Tag, add_tags, function_arn, milliseconds, seconds, statuses, without_nulls};
 use crate::caller::Caller;
@@ -27,8 +29,9 @@ use crate::{Control, Routes};
 const MAX_MAPPINGS: usize = 100;
 const MAX_FILTERS: usize = 10;
 const MAX_BROKERS: usize = 10;
-/// A dispatcher waits under 2 s for a topic's brokers each time.
-const TOPIC_ENDS_TRIES: usize = 3;
+const TOPIC_ENDS_TIMEOUT: Duration = Duration::from_secs(5);
+const TOPIC_ENDS_RETRIES: usize = 3;
+const TOPIC_ENDS_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const TOPIC_ENDS_FROM: ProtocolVersion = ProtocolVersion(11);
 const REPORT_FAILURES: &str = "ReportBatchItemFailures";
 
@@ -295,13 +298,20 @@ async fn create(caller: Caller, Body(request): Body<Creation>) -> Result<(Status
 /// `None` if the brokers can't be asked. The mapping is made all the same, and shows why once it is polled.
 async fn topic_ends(caller: &Caller, mapping: &Mapping) -> Option<Offsets> {
     let inquiry = Inquiry { tenant: caller.id, action: Action::TopicEnds(mapping.clone().into()) };
-    for _ in 0..TOPIC_ENDS_TRIES {
-        let _turn = caller.locks.asking_dispatcher.lock().await;
-        if let Some(ends) = caller.control.dispatchers.inquire(&inquiry).await.ok()?.topic_ends {
-            return Some(ends);
+    let ask = async {
+        // A topic that has just been made may have no leaders for a moment.
+        let mut failures = 0..TOPIC_ENDS_RETRIES;
+        loop {
+            let _turn = caller.locks.asking_dispatcher.lock().await;
+            match caller.control.dispatchers.inquire(&inquiry).await.map(|reply| reply.topic_ends) {
+                Ok(Some(ends)) => return Some(ends),
+                Ok(None) => {}
+                Err(_) => _ = failures.next()?,
+            }
+            sleep(TOPIC_ENDS_RETRY_INTERVAL).await;
         }
-    }
-    None
+    };
+    timeout(TOPIC_ENDS_TIMEOUT, ask).await.ok()?
 }
 
 async fn update(

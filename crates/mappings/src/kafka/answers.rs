@@ -23,6 +23,14 @@ pub struct Position {
     pub leader_epoch: i32,
 }
 
+/// It tells a mapping's commits from those of the tenant's own tools and consumers.
+pub const COMMIT_METADATA: &str = "lanternfish";
+
+pub struct Commit {
+    pub position: Position,
+    pub is_ours: bool,
+}
+
 #[derive(Clone)]
 pub struct Leader {
     pub address: Address,
@@ -63,16 +71,19 @@ pub fn coordinator(answer: &mut Reader) -> Result<Address> {
 }
 
 /// Leaves out the partitions that have no committed offset.
-pub fn committed(answer: &mut Reader) -> Result<Vec<(i32, Position)>> {
+pub fn committed(answer: &mut Reader) -> Result<BTreeMap<i32, Commit>> {
     let _throttle = answer.i32()?;
     // The group's own error comes last, and then there may be no topic.
     Reader(answer.0.last_chunk::<2>().unwrap_or(&[0; 2])).error_code()?;
     let offsets = answer.topic(|it| {
-        let (index, offset, leader_epoch, _metadata, ()) =
+        let (index, offset, leader_epoch, metadata, ()) =
             (it.i32()?, it.i64()?, it.i32()?, it.text()?, it.error_code()?);
-        Ok((index, Position { offset, leader_epoch }))
+        Ok((
+            index,
+            Commit { position: Position { offset, leader_epoch }, is_ours: metadata == COMMIT_METADATA },
+        ))
     })?;
-    Ok(offsets.into_iter().filter(|(_, it)| it.offset >= 0).collect())
+    Ok(offsets.into_iter().filter(|(_, it)| it.position.offset >= 0).collect())
 }
 
 pub fn commit(answer: &mut Reader) -> Result<()> {

@@ -1,5 +1,6 @@
 //! The calls that a consumer makes of one Kafka broker, each in a version that Kafka 2.4 to 4 has.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -7,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use model::KafkaTopic;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use super::answers::{self, Fetched, Metadata, Position};
+use super::answers::{self, COMMIT_METADATA, Commit, Fetched, Metadata, Position};
 use super::codec::{Reader, Writer};
 use super::sasl;
 use crate::access::Credentials;
@@ -136,7 +137,7 @@ impl Connection {
         &mut self,
         topic: &KafkaTopic,
         partitions: &[i32],
-    ) -> Result<Vec<(i32, Position)>> {
+    ) -> Result<BTreeMap<i32, Commit>> {
         let request =
             Writer::default().text(&topic.group).topic(&topic.name, partitions, |it, index| it.i32(*index));
         self.call(OFFSET_FETCH, request, answers::committed).await
@@ -146,7 +147,7 @@ impl Connection {
     pub async fn commit(&mut self, topic: &KafkaTopic, offsets: &[(i32, Position)]) -> Result<()> {
         let request = Writer::default().text(&topic.group).i32(NONE).text("");
         let request = request.topic(&topic.name, offsets, |it, (index, at)| {
-            it.i32(*index).i64(at.offset).i32(at.leader_epoch).text("")
+            it.i32(*index).i64(at.offset).i32(at.leader_epoch).text(COMMIT_METADATA)
         });
         self.call(OFFSET_COMMIT, request, answers::commit).await
     }

@@ -18,7 +18,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Instant;
 
-use answers::Position;
+use answers::{Commit, Position};
 use anyhow::Result;
 use cluster::{Cluster, partitions_of};
 use codec::Refusal;
@@ -151,15 +151,22 @@ impl Topic {
         if new.is_empty() {
             return Ok(());
         }
-        let offsets = BTreeMap::from_iter(coordinator.committed(&self.spec, all).await?);
+        let offsets = coordinator.committed(&self.spec, all).await?;
         if self.starts.get().is_none() {
             _ = self.starts.set(self.find_starts(all, &offsets).await?);
         }
         for (index, permit) in new {
             let start = || Some(Position { offset: *self.starts.get()?.get(&index)?, leader_epoch: NONE });
-            let committed = offsets.get(&index).copied();
+            let committed = offsets.get(&index).map(|it| it.position);
             let (done, permit) = (committed.or_else(start), Some(permit));
-            let progress = Progress { done, committed, has_lane: true, permit, ..Progress::default() };
+            let progress = Progress {
+                done,
+                committed,
+                must_recommit: true,
+                has_lane: true,
+                permit,
+                ..Progress::default()
+            };
             self.partitions.borrow_mut().insert(index, progress);
             let topic = self.clone();
             self.poller.spawn(async move {
@@ -172,7 +179,7 @@ impl Topic {
 
     /// A `LATEST` mapping comes here if its topic's ends were not stored with it. All that it finds is committed in one call, so
     /// a partition that lacks an offset beside others that have one was added later.
-    async fn find_starts(&self, all: &[i32], committed: &BTreeMap<i32, Position>) -> Result<Offsets> {
+    async fn find_starts(&self, all: &[i32], committed: &BTreeMap<i32, Commit>) -> Result<Offsets> {
         let unix_ms = match self.spec.start {
             StartingPosition::Latest(unix_ms) if committed.is_empty() => unix_ms,
             StartingPosition::AtTimestamp(unix_ms) => unix_ms,
@@ -195,10 +202,9 @@ impl Topic {
         if !offsets.is_empty() && !self.poller.is_running() {
             // The shard's next holder may be further on by now, or the tenant may have set the group back.
             let indexes: Vec<_> = offsets.iter().map(|(index, _)| *index).collect();
-            let theirs = BTreeMap::from_iter(coordinator.committed(&self.spec, &indexes).await?);
-            let last = |index: &i32| self.partitions.borrow()[index].committed.map_or(0, |it| it.offset);
+            let stored = coordinator.committed(&self.spec, &indexes).await?;
             offsets.retain(|(index, ours)| {
-                theirs.get(index).is_none_or(|it| (last(index)..ours.offset).contains(&it.offset))
+                stored.get(index).is_none_or(|it| it.is_ours && it.position.offset < ours.offset)
             });
         }
         if !offsets.is_empty() {
