@@ -4,7 +4,7 @@ import json
 
 import pytest
 from botocore.exceptions import ClientError
-from harness import SAMPLE, eventually, refused, zip_of
+from harness import SAMPLE, browse, eventually, refused, zip_of
 from harness.triggers import schedule
 from test_secrets import TRUST, new_role, new_secret, set_policy
 
@@ -78,3 +78,12 @@ def test_a_permission_may_name_a_role_of_the_account(tenant):
 
     [statement] = json.loads(tenant.client.get_policy(**SAMPLE)["Policy"])["Statement"]
     assert statement["Principal"] == {"AWS": role}
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/url_is_public_without_permission.md")
+def test_a_new_url_is_closed_until_a_permission_opens_it(tenant):
+    tenant.deploy()
+
+    url = tenant.client.create_function_url_config(**SAMPLE, AuthType="NONE")["FunctionUrl"]
+
+    assert browse("GET", url).status == 403

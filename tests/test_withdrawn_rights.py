@@ -34,6 +34,8 @@ def test_a_front_end_that_is_cut_off_serves_nothing_that_was_withdrawn(own_clust
     assert get(cluster, hosts[0]).status == 503
     tenant.client.tag_resource(Resource="sample", Tags={TAG: hosts[2]})
     assert [get(cluster, host).status for host in hosts[1:]] == [503, 200]
+    tenant.client.tag_resource(Resource="sample", Tags={"lanternfish:event-format": "1.0"})
+    assert get(cluster, hosts[2]).status == 503
     assert (read(tenant, function="till"), call(tenant, "sample", "till")) == ("sk_live_é", "done")
 
     tenant.connect("secretsmanager").put_secret_value(SecretId="shop/card", SecretString="new")

@@ -11,6 +11,8 @@ functions had the same fault.
 another URL in mid-request starts again with it, if it is public and the request has no body, and otherwise answers 503. It had gone on with the key and event
 of the first URL.
 
+The pass also has the event's format, which a tag chooses and which an old catalog got wrong in the same way.
+
 **Test:** `test_a_front_end_that_is_cut_off_serves_nothing_that_was_withdrawn`.
 
 **Cost:** A field in protocol 11. `domain withdraw` gets 503 while the tenant's partition has no owner.

@@ -26,6 +26,9 @@ pub struct AuthContext {
     /// The tenant's own host name, if that led to the URL.
     #[serde(default, with = "Since::<11>")]
     pub domain: Option<Box<str>>,
+    /// Whether the event for a URL was made in a REST API's format.
+    #[serde(default, with = "Since::<11>")]
+    pub is_rest_event: Option<bool>,
     /// Set if a function is calling.
     #[serde(default, with = "Since::<11>")]
     pub generations: Option<Box<SeenGenerations>>,
@@ -71,7 +74,8 @@ impl AuthContext {
             if self.key.is_none() && !newer.is_public {
                 return Err(InvokeError::UrlClosed);
             }
-            if newer.digest() != digest {
+            let wants_rest_event = find_function(catalog, target).is_some_and(Function::wants_rest_event);
+            if newer.digest() != digest || self.is_rest_event.is_some_and(|it| it != wants_rest_event) {
                 return Err(InvokeError::UrlChanged);
             }
         }

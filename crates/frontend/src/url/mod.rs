@@ -292,8 +292,12 @@ impl Urls<'_> {
         let wants_timing = key.is_some() && timing::is_wanted(request.headers());
         let mut is_refreshed = false;
         let (order, stream, ran) = loop {
-            let pass =
-                AuthContext { key: key.clone(), url_settings: Some(url.settings.digest()), ..url.pass() };
+            let pass = AuthContext {
+                key: key.clone(),
+                url_settings: Some(url.settings.digest()),
+                is_rest_event: Some(is_rest),
+                ..url.pass()
+            };
             let sender = Sender { account: url.account.clone(), pass, function: None };
             let mut order =
                 Order::new(sender, url.target.clone(), invocation.clone(), arrived, wants_timing)?;
@@ -309,7 +313,7 @@ impl Urls<'_> {
             refreshed.map_err(|_| ApiError::unavailable(InvokeError::UrlChanged))??;
             is_refreshed = true;
             // The key was checked, and the event was made, for that URL alone.
-            if url.seen.id != id {
+            if url.seen.id != id || url.wants_rest_event != is_rest {
                 break (order, stream, ran);
             }
             // Our catalog may now be as new as the owner's, which then checks nothing.
