@@ -515,13 +515,16 @@ def prepare_interpreter():
 
 
 def hide_bytecode_from_other_compilers():
-    """The bytecode that is added at upload is Python's own, so a loader that compiles in another way must not find it."""
+    """The bytecode that is added at upload is Python's own, so a loader that reads or compiles in another way must not find it."""
     from _frozen_importlib_external import SourceFileLoader
 
-    usual_stats, usual_compiler = SourceFileLoader.path_stats, SourceFileLoader.source_to_code
+    usual_stats = SourceFileLoader.path_stats
+    usual_steps = [SourceFileLoader.get_data, SourceFileLoader.source_to_code]
 
     def path_stats(self, path):
-        is_usual = getattr(self.source_to_code, "__func__", None) is usual_compiler
+        is_usual = [
+            getattr(it, "__func__", None) for it in (self.get_data, self.source_to_code)
+        ] == usual_steps
         if not is_usual and str(path).startswith(("/var/task/", "/opt/")):
             raise OSError("bytecode is not cached for this loader")
         return usual_stats(self, path)

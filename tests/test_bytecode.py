@@ -135,8 +135,11 @@ def test_a_loader_that_rewrites_source_is_not_given_the_bytecode(tenant):
 class Loader(SourceFileLoader):
     def source_to_code(self, source, *rest, **options):
         return super().source_to_code(source.replace(b"raw", b"rewritten"), *rest, **options)
-exec(Loader("rules", "/var/task/rules.py").get_code("rules"))
-handler = lambda *_: says()"""
+class Reader(SourceFileLoader):
+    def get_data(self, path):
+        return super().get_data(path).replace(b"raw", b"rewritten" if path.endswith(".py") else b"raw")
+def handler(event, context):
+    return [exec(it("rules", "/var/task/rules.py").get_code("rules"), globals()) or says() for it in (Loader, Reader)]"""
     tenant.deploy(code=zip_of({"index.py": source, "rules.py": module("raw")}))
 
-    assert tenant.invoke().result == "rewritten"
+    assert tenant.invoke().result == ["rewritten"] * 2

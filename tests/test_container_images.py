@@ -503,3 +503,18 @@ def test_publishing_after_a_failed_pull_gives_the_image_that_latest_runs(tenant,
 
     assert (version["CodeSha256"], version["State"]) == (wanted, "Active")
     assert tenant.client.publish_version(**SAMPLE)["Version"] == version["Version"]
+
+
+@pytest.mark.xfail(reason="journal/bugs/image_loses_linked_folders.md")
+@pytest.mark.parametrize(
+    "files",
+    [
+        {"run": (tarfile.SYMTYPE, "/state"), "state/shop": "open"},
+        {"run/shop": "open", "null": (tarfile.CHRTYPE, ""), "twin": (tarfile.LNKTYPE, "null")},
+    ],
+)
+def test_an_image_may_link_its_run_folder_or_a_device(files, tenant, registry):
+    layer = layer_of(files | {"var/task/app.py": LOOKS_AROUND})
+    deploy(tenant, registry.push("aws:unusual", *aws_layers(), layer, Cmd=["app.handler"], **AWS_CONFIG))
+
+    assert tenant.invoke(event={"at": "open('/run/shop').read()"}).result == "open"

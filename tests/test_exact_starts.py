@@ -146,3 +146,15 @@ def test_deploy_says_where_the_sharing_ends(tenant, tmp_path):
     said = tenant.cli("deploy", cwd=tmp_path).stdout
 
     assert "Each runs the rest, from index.py:7, which opens a file for writing." in said
+
+
+@pytest.mark.xfail(reason="journal/bugs/small_differences_of_clones.md")
+@pytest.mark.parametrize(
+    "trace", ["'LANTERNFISH_TEMPLATE' in open('/proc/self/environ').read()", "type(key) is bytes"]
+)
+def test_a_clone_shows_no_trace_of_its_template(tenant, trace):
+    source = f"import multiprocessing\nkey = multiprocessing.current_process().authkey\nhandler = lambda *_: {trace}"
+    tenant.deploy(code=zip_of({"index.py": source}))
+    ready_template(tenant)
+
+    assert tenant.invoke().result is False

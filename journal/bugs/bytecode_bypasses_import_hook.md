@@ -6,7 +6,7 @@
 
 **Cause:** The loader found the `.pyc` file that we had added.
 
-**Fix:** For the function's files, a loader with another `source_to_code` is told that there is no cache.
+**Fix:** For the function's files, a loader with another `source_to_code` or `get_data` is told that there is no cache. The first fix missed `get_data`, as a model testing it found.
 
 **Test:** `test_a_loader_that_rewrites_source_is_not_given_the_bytecode`.
 

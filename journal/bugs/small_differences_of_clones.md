@@ -9,7 +9,9 @@
 | A file in `/tmp` could seem older than a time that the import took before writing it, by as long as the shared import had run | Fixed. Copies' ages are divided by 1,000, which keeps their order |
 | `performance.nodeTiming.loopStart` could be in the future | Fixed. A clone's clock goes on from after the loop's start |
 | SnapStart clones shared `multiprocessing`'s key, and could not start a `Process` that the import had made | Fixed. Each clone draws a key, unless the function chose one, and becomes the parent |
-| `--no-memory-reducer` was in `process.execArgv` | Fixed |
+| `--no-memory-reducer` was in `process.execArgv` | Fixed in the main thread. A Worker's list comes from Node's native copy, and still has it |
+| An import that keeps `multiprocessing`'s key gets plain `bytes` | Open. Only the built-in types can be deferred |
+| `os.killpg(os.getpgrp(), ...)` works in a clone, and not in a fresh process | Open. A fresh process is in init's group, 1, which `kill` takes to mean all others |
 | `/proc/self/environ` has `LANTERNFISH_TEMPLATE` | Open. Only `PR_SET_MM` shortens that area, and the filter must refuse it. Zeroes in its place would give parsers empty entries. The runtimes' own views of the environment, and children's, lack it |
 | One template's clones have the same addresses, and the same seeds for hash tables | Open. The shared heap holds pointers, and tables that are laid out by those seeds. Changing either means building the heap again, which is the import |
 | The pid is 4, not 2 | Open. Init's thread and the process that forks the clone come first. No sandbox has a pid of its own either way |
@@ -19,6 +21,6 @@
 
 No fix was built for the open rows. Their reasons come from reading.
 
-**Test:** "a file in tmp is no older than a time taken before it", "the loop has not started in the future" and `each_clone_has_its_own_multiprocessing_key_and_can_start_the_imports_process`.
+**Test:** "a file in tmp is no older than a time taken before it", "the loop has not started in the future" and `each_clone_has_its_own_multiprocessing_key_and_can_start_the_imports_process`. `test_a_clone_shows_no_trace_of_its_template` is expected to fail.
 
 **Cost:** Nothing.
