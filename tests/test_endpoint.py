@@ -8,14 +8,13 @@ import ssl
 import pytest
 import urllib3
 from harness import BINARY, INVOKE, Http2, dial, refused, run
-from harness.netns import without_routes
 
 
-def invoke_from_afar(cluster, caller, scheme, source="127.0.0.77"):
+def invoke_from_afar(cluster, caller, scheme):
     """Comes from another address than the front-end's, and trusts only the cluster's authority."""
     request = caller.sign("POST", cluster.endpoints[0].replace("http", scheme) + INVOKE, b'{"echo": 7}')
     authority = cluster.credentials("frontend") / "ca.pem"
-    pool = urllib3.PoolManager(ca_certs=authority, source_address=(source, 0), retries=False)
+    pool = urllib3.PoolManager(ca_certs=authority, source_address=("127.0.0.77", 0), retries=False)
     return pool.request("POST", request.url, body=request.body, headers=dict(request.headers))
 
 
@@ -34,17 +33,13 @@ def test_the_command_line_trusts_the_bundle_that_the_aws_cli_would(cluster, tena
     )
 
 
-@pytest.mark.parametrize(("flags", "status"), [([], 403), (["--set=frontend_requires_tls=false"], 200)])
-def test_plain_http_from_another_machine_is_refused_unless_the_operator_allows_it(own_cluster, flags, status):
-    with without_routes():
-        run("ip", "address", "add", "192.0.2.77/32", "dev", "lo")
-        cluster = own_cluster("--workers", 1, "--partitions", 1, *flags)
-        tenant = cluster.new_tenant()
-        tenant.deploy()
+def test_an_operator_can_require_tls_of_other_machines(own_cluster):
+    cluster = own_cluster("--workers", 1, "--set", "frontend_requires_tls=true")
+    tenant = cluster.new_tenant()
+    tenant.deploy()
 
-        assert invoke_from_afar(cluster, tenant, "http", "192.0.2.77").status == status
-        assert invoke_from_afar(cluster, tenant, "https", "192.0.2.77").json()["echo"] == 7
-        cluster.down()
+    assert invoke_from_afar(cluster, tenant, "http").status == 403
+    assert invoke_from_afar(cluster, tenant, "https").json()["echo"] == 7
 
 
 @pytest.mark.parametrize("encrypted", [False, True])

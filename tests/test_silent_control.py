@@ -1,9 +1,12 @@
-"""A front-end gives up a call whose control node has gone silent."""
+"""A front-end gives up a call whose control node has gone silent, and not one whose node is stopping."""
 
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import etcd, eventually
+from harness import SAMPLE, etcd, eventually, returning
+from harness.cluster import is_ready
+from harness.relay import relay
 
 
 def test_changes_under_way_end_soon_when_their_control_node_goes_silent(own_cluster):
@@ -22,3 +25,27 @@ def test_changes_under_way_end_soon_when_their_control_node_goes_silent(own_clus
             assert change.result(timeout=25).status in (500, 503)
         finally:
             cluster.signal(control, signal.SIGCONT)
+
+
+def test_an_orderly_restart_of_a_control_node_fails_no_change(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    cluster.cli("node", "stop", "control-1")
+    calling = set()
+
+    def stop_before_the_word_that_the_client_waits(connection, data):
+        if len(data) > 3500:
+            calling.add(connection)
+        elif connection in calling:
+            calling.clear()
+            cluster.signal(cluster.node("control-0"), signal.SIGTERM)
+            time.sleep(0.3)
+
+    relay(cluster, "frontend-0", "control", stop_before_the_word_that_the_client_waits)
+    tenant, variables = cluster.new_tenant(), {"Variables": {"MARKS_THE_CALL": "x" * 4000}}
+    tenant.deploy(code=returning(1))
+
+    assert (
+        tenant.client.update_function_configuration(**SAMPLE, Environment=variables)["Environment"]
+        == variables
+    )
+    eventually(lambda: not is_ready(cluster.node("control-0")))

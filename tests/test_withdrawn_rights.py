@@ -37,6 +37,10 @@ def test_a_front_end_that_is_cut_off_serves_nothing_that_was_withdrawn(own_clust
     tenant.client.tag_resource(Resource="sample", Tags={"lanternfish:event-format": "1.0"})
     assert get(cluster, hosts[2]).status == 503
     assert (read(tenant, function="till"), call(tenant, "sample", "till")) == ("sk_live_é", "done")
+    deploy_reader(
+        tenant, tenant.client.get_function_configuration(FunctionName="till")["Role"], name="new", **ONE_TRY
+    )
+    assert read(tenant, function="new") == "ServiceUnavailableException"
 
     tenant.connect("secretsmanager").put_secret_value(SecretId="shop/card", SecretString="new")
     assert (read(tenant, function="till"), call(tenant, "sample", "till")) == (
@@ -46,6 +50,31 @@ def test_a_front_end_that_is_cut_off_serves_nothing_that_was_withdrawn(own_clust
     set_policy(tenant, "till", ("Deny", "lambda:*", "*"))
     for kind in "RequestResponse", "Event":
         assert call(tenant, "sample", "till", InvocationType=kind) == "ServiceException"
+
+
+def test_functions_leave_a_front_end_that_is_behind(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    cut_off, tenant = wire_to_etcd(cluster, "frontend-1"), cluster.new_tenant()
+    source = """import boto3
+clients = [boto3.client("lambda") for _ in range(12)]
+handler = lambda *_: [it.invoke(FunctionName="mail")["StatusCode"] for it in clients]
+"""
+    tenant.deploy("mail", code=returning(1))
+    role = new_role(tenant, "till", ("Allow", "*", "*"))
+    tenant.deploy(
+        code=zip_of({"index.py": source}),
+        Role=role,
+        Timeout=120,
+        MemorySize=512,
+        Environment={"Variables": {"AWS_MAX_ATTEMPTS": "7"}},
+    )
+    assert tenant.invoke().result == [200] * 12
+    cut_off()
+    eventually(lambda: cluster.metric("frontend", "lanternfish_etcd_reachable") == 1)
+
+    new_role(tenant, "other")
+
+    assert tenant.invoke().result == [200] * 12
 
 
 def test_a_front_end_that_starts_without_etcd_serves_secrets(own_cluster):

@@ -6,8 +6,10 @@
 
 **Cause:** `frontend_requires_tls` was false by default.
 
-**Fix:** It is true. Every loopback address counts as this machine.
+**Fix:** `configure` and `up` set it for a new cluster whose front-ends other machines can reach.
 
-**Test:** `test_plain_http_from_another_machine_is_refused_unless_the_operator_allows_it`.
+**Tried:** Changing the default itself, which [broke upgrades](upgrade_refuses_plain_http_and_succeeds.md).
 
-**Cost:** A cluster whose clients or load balancer use plain HTTP must set it to false before the upgrade. The lab and the audit do.
+**Test:** `tests/test_tls_by_default.py`.
+
+**Cost:** A new cluster behind a load balancer that ends TLS must set it to false. An older cluster serves plain HTTP until its operator sets it.

@@ -151,11 +151,17 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
         .layer(middleware::from_fn_with_state(cpu_shares, cpu_share::delay_call))
         .with_state(control)
         .into_make_service_with_connect_info::<liveness::Connection>();
+    let (stop, stopped) = tokio::sync::oneshot::channel();
+    let address = config.node.address;
     let listener =
-        FrontEnds(wire::Listener::bind(&identity, config.node.address)?, config.node.address, logs, usage);
+        FrontEnds { socket: Some(wire::Listener::bind(&identity, address)?), stopped, address, logs, usage };
     metrics::gauge!(model::READY_GAUGE).set(1);
     let mut terminate = signal(SignalKind::terminate())?;
-    let stopping = async move { _ = terminate.recv().await };
+    let stopping = async move {
+        terminate.recv().await;
+        _ = stop.send(());
+        liveness::finish_calls().await
+    };
     Ok(axum::serve(listener, routes).with_graceful_shutdown(stopping).await?)
 }
 
@@ -306,24 +312,35 @@ async fn observe(request: Request, next: Next) -> Response {
 }
 
 /// Only front-ends reach the API, which is why their word on the caller is believed. Other nodes call about logs and usage.
-struct FrontEnds(wire::Listener, std::net::SocketAddr, LogService, UsageService);
+struct FrontEnds {
+    /// Closed when the node begins to stop, so that callers turn to another.
+    socket: Option<wire::Listener>,
+    stopped: tokio::sync::oneshot::Receiver<()>,
+    address: std::net::SocketAddr,
+    logs: LogService,
+    usage: UsageService,
+}
 
 impl axum::serve::Listener for FrontEnds {
     type Io = wire::Stream;
     type Addr = std::net::SocketAddr;
 
     async fn accept(&mut self) -> (Self::Io, Self::Addr) {
-        loop {
-            match self.0.accept().await {
-                (_, stream) if stream.is_for_usage() => self.3.accept(stream),
-                (Role::Frontend, stream) => return (stream, self.1),
-                (_, stream) => self.2.accept(stream),
+        while let Some(socket) = &mut self.socket {
+            tokio::select! {
+                accepted = socket.accept() => match accepted {
+                    (_, stream) if stream.is_for_usage() => self.usage.accept(stream),
+                    (Role::Frontend, stream) => return (stream, self.address),
+                    (_, stream) => self.logs.accept(stream),
+                },
+                _ = &mut self.stopped => self.socket = None,
             }
         }
+        std::future::pending().await
     }
 
     fn local_addr(&self) -> std::io::Result<Self::Addr> {
-        Ok(self.1)
+        Ok(self.address)
     }
 }
 

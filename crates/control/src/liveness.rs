@@ -8,24 +8,31 @@
 //! The question is a response with [`STILL_WAITING_HEADER`]. The front-end says yes by sending a request with that header on the
 //! same connection, and the call's next question or its real response answers that request.
 
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, LazyLock, Mutex};
 use std::time::Duration;
 
 use axum::extract::connect_info::Connected;
 use axum::extract::{ConnectInfo, Request};
-use axum::http::StatusCode;
+use axum::http::{Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use axum::serve::IncomingStream;
 use model::{STILL_WAITING_HEADER, WAITED_HEADER};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::FrontEnds;
 use crate::error::{Error, INTERRUPTED, Result, unavailable};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+/// A call may follow a probe that was answered just before this node began to stop.
+const LAST_CALLS_ARRIVE_WITHIN: Duration = Duration::from_millis(100);
+/// No front-end waits longer for a call.
+const FINISH_CALLS_WITHIN: Duration = Duration::from_secs(45);
+
+/// Whether the process is stopping. Each call in progress holds a receiver.
+static IS_STOPPING: LazyLock<watch::Sender<bool>> = LazyLock::new(Default::default);
 
 /// Sending on it says yes, and dropping it says no.
 type Question = oneshot::Sender<()>;
@@ -68,6 +75,15 @@ pub struct Connection {
 struct Call {
     task: JoinHandle<Response>,
     questions: mpsc::Receiver<Question>,
+    _in_progress: watch::Receiver<bool>,
+}
+
+/// Fails front-ends' probes, and returns once no call is in progress. The server's own shutdown would close a connection
+/// between a question and its answer.
+pub async fn finish_calls() {
+    IS_STOPPING.send_replace(true);
+    sleep(LAST_CALLS_ARRIVE_WITHIN).await;
+    _ = timeout(FINISH_CALLS_WITHIN, IS_STOPPING.closed()).await;
 }
 
 /// A call runs in a task of its own, which goes on even if its client hangs up. Otherwise a tenant could have zips stored, or
@@ -77,6 +93,9 @@ pub async fn run_call(
     request: Request,
     next: Next,
 ) -> Result<Response> {
+    if request.method() == Method::OPTIONS && *IS_STOPPING.borrow() {
+        return Err(Error::unavailable("This control node is stopping; retry."));
+    }
     let awaiting_answer = || connection.awaiting_answer.lock().expect("nothing panics while it is held");
     let asked = awaiting_answer().take().filter(|_| request.headers().contains_key(STILL_WAITING_HEADER));
     let mut call = match asked {
@@ -91,7 +110,7 @@ pub async fn run_call(
             let now = Instant::now();
             let arrived = now.checked_sub(Duration::from_millis(waited.unwrap_or(0))).unwrap_or(now);
             let call = ARRIVED.scope(arrived, QUESTIONS.scope(Some(sender), next.run(request)));
-            Call { task: tokio::spawn(call), questions }
+            Call { task: tokio::spawn(call), questions, _in_progress: IS_STOPPING.subscribe() }
         }
     };
     tokio::select! {

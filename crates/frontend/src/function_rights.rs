@@ -60,7 +60,8 @@ impl RightsLookup<'_> {
                     ..self.rights_in(&self.directory.catalog()).ok()?
                 }));
             }
-            let rights = self.rights_in(&catalog).ok()?;
+            // Creating a function is not counted, so the counts vouch only for a caller that the catalog has.
+            let rights = self.rights_in(&catalog).ok().filter(Rights::has_callers_version)?;
             let target = Target { tenant, function: self.caller.name.clone(), qualifier: None };
             match self
                 .links
@@ -159,6 +160,11 @@ impl Rights {
         is_allowed_now
             && (!caller.has_created_role || iam::is_created(account, &caller.role))
             && allows(&caller.role, &caller.boundary)
+    }
+
+    fn has_callers_version(&self) -> bool {
+        self.version()
+            .is_some_and(|it| it.role == self.caller.role && it.integrations.boundary == self.caller.boundary)
     }
 
     /// A version that is gone goes by `$LATEST`.

@@ -60,7 +60,7 @@ impl Gateway {
         let identity = wire::Identity::load(config)?;
         Ok(Self {
             tls: crate::tls::acceptor(config, mirror.clone())?,
-            requires_tls: config.settings.frontend_requires_tls,
+            requires_tls: config.settings.frontend_requires_tls == Some(true),
             url_domain: url::domain(config),
             trusted_proxies: config.settings.frontend_trusted_proxies.clone(),
             memory: Memory::new(config.settings.frontend_thread_memory_mb << 20),
@@ -123,6 +123,13 @@ impl Gateway {
                 return Ok(response.map(|start| Download::streamed(start, stream, connection, memory)));
             }
         };
+        if response.status() == StatusCode::SERVICE_UNAVAILABLE
+            && connection.function.get().is_some()
+            && self.directory.note_failed_call()
+        {
+            // The function's SDK would retry on this connection, and another front-end may do better.
+            connection.is_leaving.set(true);
+        }
         if drops_body && !response.body().is_empty() {
             let length = std::mem::take(response.body_mut()).len();
             response.headers_mut().insert(http::header::CONTENT_LENGTH, length.into());

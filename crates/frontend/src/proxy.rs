@@ -290,7 +290,11 @@ impl Control {
         let pooled = idle.borrow_mut().pop();
         if let Some(mut channel) = pooled {
             let probe = Request::options("/").header(header::HOST, "control").body(Full::default())?;
-            if exchange(&mut channel, probe, &self.answers).await.is_ok() && channel.ready().await.is_ok() {
+            if exchange(&mut channel, probe, &self.answers)
+                .await
+                .is_ok_and(|it| !it.status().is_server_error())
+                && channel.ready().await.is_ok()
+            {
                 return Ok(channel);
             }
             idle.borrow_mut().clear();

@@ -19,6 +19,8 @@ use crate::gateway::Gateway;
 use crate::protocols::Protocols;
 
 const TLS_HANDSHAKE_RECORD: u8 = 0x16;
+/// A front-end that seems behind keeps a worker waiting this long, by when that has tried another. If none is better, it still serves.
+const DELAY_WHILE_BEHIND: std::time::Duration = std::time::Duration::from_millis(500);
 
 /// Returns when no more connections can arrive, and the last has had its answers.
 pub async fn serve(gateway: Rc<Gateway>, mut arrivals: AcceptQueue, max_connections: usize) {
@@ -91,6 +93,9 @@ async fn greet(
     read_timeout(HANDSHAKE_TIMEOUT, socket.peek(&mut first)).await?;
     if first == [wire::SHARED_PORT_MARK] {
         return Box::pin(async {
+            if gateway.directory.seems_behind() {
+                tokio::time::sleep(DELAY_WHILE_BEHIND).await;
+            }
             let handshake = connection.handshake(calling_function::accept(gateway.identity.clone(), socket));
             let (function, stream) = read_timeout(HANDSHAKE_TIMEOUT, handshake).await?;
             let Some(function) = function else {

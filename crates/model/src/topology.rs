@@ -169,7 +169,8 @@ pub struct Settings {
     pub frontend_thread_connections: usize,
     /// Refuse plain HTTP from other machines. TLS is served either way, on the same port. Turn this off behind a load balancer
     /// that ends TLS.
-    pub frontend_requires_tls: bool,
+    /// A new cluster that other machines can reach gets `true`. One that was made before 0.4.0 serves plain HTTP until this is set.
+    pub frontend_requires_tls: Option<bool>,
     /// The networks of load balancers whose `X-Forwarded-` headers are passed on to function URLs' handlers.
     pub frontend_trusted_proxies: Vec<ipnet::IpNet>,
     /// Such as `https://example.net`, with `*.lambda-url.example.net` leading to the front-ends.
@@ -227,7 +228,7 @@ impl Default for Settings {
             placement_link_threads: None,
             frontend_thread_memory_mb: 1024,
             frontend_thread_connections: 20_000,
-            frontend_requires_tls: true,
+            frontend_requires_tls: None,
             frontend_trusted_proxies: Vec::new(),
             function_url_base: None,
             etcd_quota_mb: 8192,

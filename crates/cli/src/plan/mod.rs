@@ -35,7 +35,7 @@ pub use self::secrets::{OPERATOR_KEY_FILE, Secrets, authority_in, seal_key_in};
 pub use self::systemd::installed_unit;
 use crate::folder::Folder;
 use crate::machine::{Machine, Manifest};
-use crate::output::say;
+use crate::output::{note, say};
 use crate::ownership::{self, Kind};
 use crate::{files, settings};
 
@@ -86,6 +86,8 @@ impl Plan {
             Secrets::create(dir)?;
         }
         bucket::complete(&mut settings.bucket, &topology, dir)?;
+        settings.frontend_requires_tls =
+            settings.frontend_requires_tls.or_else(|| default_tls(&topology, previous.as_ref()));
         previous.inspect(|previous| bucket::note_move(&previous.settings.bucket, &settings.bucket));
         let plan = Self { topology, settings };
         files::write_json(&dir.join(TOPOLOGY_FILE), &plan)?;
@@ -142,4 +144,17 @@ impl Plan {
         Secrets::open(dir)?.hand_to(&node, &credentials_dir)?;
         Ok(NodeConfig { node, data_dir: scratch.into(), credentials_dir, topology, settings })
     }
+}
+
+/// A cluster that already serves plain HTTP by default goes on doing so, since its clients may need that.
+fn default_tls(topology: &Topology, previous: Option<&Plan>) -> Option<bool> {
+    let is_exposed =
+        |it: &Topology| it.with_role(Role::Frontend).any(|node| !node.address.ip().is_loopback());
+    if previous.is_some_and(|it| is_exposed(&it.topology) && it.settings.frontend_requires_tls.is_none()) {
+        note!(
+            "The front-ends serve plain HTTP to other machines. Set frontend_requires_tls to true, or to false if you mean that."
+        );
+        return None;
+    }
+    is_exposed(topology).then_some(true)
 }

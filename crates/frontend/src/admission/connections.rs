@@ -44,7 +44,7 @@ pub struct Connection {
     pub is_trusted_proxy: Cell<bool>,
     /// Set if a worker relays it for one of its sandboxes.
     pub function: OnceCell<Box<CallingFunction>>,
-    /// The node is stopping.
+    /// The node is stopping, or wants this client to try another.
     pub is_leaving: Cell<bool>,
     /// Who last signed a request on it.
     holder: Cell<Holder>,
@@ -84,7 +84,7 @@ impl Connection {
 
     /// Whether its bytes are encrypted, or never leave this machine.
     pub fn is_private(&self) -> bool {
-        self.uses_tls.get() || self.is_local.get() || self.peer.to_canonical().is_loopback()
+        self.uses_tls.get() || self.is_local.get()
     }
 
     pub fn holder(&self) -> Holder {
