@@ -11,3 +11,10 @@
 **Test:** "the import replaces a lazy global", in `tests/functions/node_imports/cases.txt`.
 
 **Cost:** Each clone loads `fetch`, and any built-in module that the shared part did not reach, at its first use, as a fresh process does.
+
+The cost to a sale is not settled. These runs of `onsale --stretch 0.2 --checkout fastify --scale 0.05` had builds with little optimization, on 32 cores at load averages of 38 to 110.
+
+| Build | Buyers' p99 wait in the ramp, ms | Failed, all after the ramp |
+|---|---|---|
+| Before | 152, 4,728 | None, none |
+| After | 3,979, 3,778, 124 | 6.3%, 2.8%, none |
