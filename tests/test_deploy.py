@@ -442,9 +442,10 @@ def test_a_fix_for_a_stopped_function_goes_live_only_by_force(tenant, cli, folde
     done = deploy_with(tenant, folder, "fixed", snap_start=snap_start)
 
     assert done.returncode == 1 and "concurrency is 0" in done.stderr
-    assert "`lanternfish alias shop:live 2` moves it" in done.stderr
+    assert "`lanternfish alias shop:live 2` moves it. Then deploy again" in done.stderr
     assert tenant.client.get_alias(FunctionName="shop", Name="live")["FunctionVersion"] == "1"
     cli("alias", "shop:live", "2")
+    assert cli("deploy")["version"] == "2"
     cli("limit", "shop", "1")
     assert cli("invoke")["result"] == "fixed"
 

@@ -105,3 +105,11 @@ def test_an_error_after_the_alias_has_moved_says_so(tenant, cli, folder):
 
     assert done.returncode != 0 and "shop:live was moved, and runs version 2" in done.stderr
     assert cli("invoke")["result"] == "new"
+
+
+def test_a_functions_own_words_are_not_taken_for_a_failed_init(tenant, cli, folder):
+    deploy_with(tenant, folder, "old")
+    slow = "import time; print('no INIT_REPORT here', flush=True); time.sleep(3)"
+    write(folder, {"handler.py": f"{slow}\nhandler = lambda *_: 'new'"})
+
+    assert cli("deploy")["version"] == "2"

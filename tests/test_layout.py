@@ -35,6 +35,10 @@ def test_no_move_or_drain_leaves_a_partition_to_one_zone(own_cluster):
     assert "Losing zone zone-0" in refusal(cluster, "worker", "drain", "worker-1", "worker-2", "worker-4")
     assert not any(host["order"] or host["moving_to"] for host in cluster.status()["hosts"])
 
+    cluster.cli("zone", "drain", "zone-0")
+    assert "Losing zone zone-0 could stop partition 0" in refusal(cluster, *take(1, 2))
+    cluster.cli("zone", "resume", "zone-0")
+
     cluster.cli(*take(0, 1, 2))
     cluster.cli("zone", "drain", "zone-1")
     assert "Losing zone zone-0" in refusal(cluster, "zone", "drain", "zone-2")
@@ -56,6 +60,16 @@ def test_a_tenants_last_host_is_drained_only_by_force(own_cluster, other):
 
     assert tenant.invoke().result
     cluster.cli("worker", "drain", "--force", "worker-0")
+
+
+def test_no_drain_leaves_a_roster_that_is_mostly_dead(own_cluster):
+    cluster = own_cluster("--workers", 5, "--partitions", 1, "--seats", 4)
+    cluster.new_tenant()
+    for name in "worker-0", "worker-1":
+        cluster.signal(cluster.node(name), SIGKILL)
+    eventually(lambda: sum(host["condition"] == "silent" for host in cluster.status()["hosts"]) >= 2)
+
+    assert "hosts would be down" in refusal(cluster, "worker", "drain", "worker-2", "worker-3")
 
 
 def test_no_tenant_goes_to_a_partition_whose_hosts_have_yet_to_start(machines):
@@ -137,3 +151,13 @@ def test_a_partition_goes_to_the_node_that_is_named_though_nodes_have_different_
 
     for heir in "placement-1", "placement-2":
         assert f"{heir} owns partition 0" in machines.cli("partition", "hand-over", 0, "--to", heir).stdout
+
+
+def test_an_unfinished_replacement_of_the_authority_learns_of_machines_that_are_added(machines):
+    machines.configure(stores=STORES, work="worker-0")
+    (unfinished := machines.dir / "secrets/replacement.json").write_text("[]")
+
+    machines.configure(stores=STORES, work="worker-0", stolen="worker-1")
+    machines.configure(stores=STORES, work="worker-0")
+
+    assert '"stolen"' in unfinished.read_text()

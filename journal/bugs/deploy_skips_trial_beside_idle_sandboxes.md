@@ -13,3 +13,5 @@
 **Test:** `test_deploy_trial.py::test_a_version_is_tried_though_every_seat_has_a_sandbox_that_was_just_used`.
 
 **Cost:** A deploy may evict one warm sandbox. A deploy to a stopped function takes a second command.
+
+**A model that tested the fix** found that `alias` leaves the old schedule and URL, so the advice now ends with a second deploy. It also found that a function's own line with `INIT_REPORT` failed the trial, which now goes by the whole form of that line.

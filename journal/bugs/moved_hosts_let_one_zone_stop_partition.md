@@ -13,3 +13,7 @@
 **Test:** `test_layout.py`.
 
 **Cost:** An order takes 2 s longer while a host is down. Draining a tenant's last host, or two zones, takes `--force`, which two tests in `test_zones.py` use to place a run.
+
+**The first fix missed two cases,** which a model found by testing it. A move while a zone was drained passed, and left that zone with most hosts once it was resumed. So a move is also judged with every host back. And a drain could leave a roster that was mostly dead.
+
+**Left:** until the control nodes have been upgraded, this release's `zone drain` is not checked, and its `partition take --host` is refused.

@@ -11,3 +11,5 @@
 **Test:** `test_layout.py::test_a_replacement_of_the_authority_that_is_cut_short_in_its_last_round_is_only_finished`.
 
 **Cost:** None.
+
+**The first fix missed** that `configure` signs too, as a model found by testing it. A machine that was added after a cut was not shut out. `configure` now adds to the list.

@@ -15,6 +15,7 @@ mod claim;
 mod file;
 mod layout;
 mod ports;
+mod replacement;
 mod secrets;
 mod systemd;
 mod zones;
@@ -31,6 +32,7 @@ pub use self::claim::{LOCAL_MACHINE, claim};
 pub use self::file::{ClusterFile, MachineEntry};
 pub use self::layout::worker_of;
 pub use self::ports::Ports;
+pub use self::replacement::Replacement;
 pub use self::secrets::{OPERATOR_KEY_FILE, Secrets, authority_in, seal_key_in};
 pub use self::systemd::installed_unit;
 use crate::folder::Folder;
@@ -89,6 +91,10 @@ impl Plan {
         settings.frontend_requires_tls =
             settings.frontend_requires_tls.or_else(|| default_tls(&topology, previous.as_ref()));
         previous.inspect(|previous| bucket::note_move(&previous.settings.bucket, &settings.bucket));
+        let replacement = Replacement::in_folder(dir);
+        if replacement.is_unfinished() {
+            replacement.note_signing_for(&topology)?;
+        }
         let plan = Self { topology, settings };
         files::write_json(&dir.join(TOPOLOGY_FILE), &plan)?;
         files::write_json(&dir.join("prometheus-targets.json"), &plan.prometheus_targets())?;

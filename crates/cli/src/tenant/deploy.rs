@@ -105,7 +105,10 @@ impl Deploy {
             "{name}:{alias} was not moved. `lanternfish invoke {name}:{} --logs` runs the init again, and shows its output",
             published.version
         );
-        let how_to_move = format!("`lanternfish alias {name}:{alias} {}` moves it", published.version);
+        let how_to_move = format!(
+            "`lanternfish alias {name}:{alias} {}` moves it. Then deploy again, to apply the file's URL and schedule",
+            published.version
+        );
         let is_live = alias_at_start.as_ref().is_some_and(|it| it.function_version == published.version);
         // No state of a template shows that a sandbox starts: it may have given way before the init, or its clones may fail.
         let trial = match published.state.as_str() {

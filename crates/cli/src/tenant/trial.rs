@@ -99,7 +99,9 @@ async fn failed_init(api: &Api, version: &Configuration, since_ms: u64) -> Resul
     let is_ours =
         |event: &&Value| event["logStreamName"].as_str().is_some_and(|name| name.contains(&of_version));
     for report in ["\"INIT_REPORT\"", "\"platform.initReport\""] {
-        if let Some(event) = read(json!({ "filterPattern": report })).await?.iter().find(is_ours) {
+        if let Some(event) =
+            read(json!({ "filterPattern": report })).await?.iter().filter(is_init_report).find(is_ours)
+        {
             let events = read(json!({ "logStreamNames": [event["logStreamName"]] })).await?;
             let lines: Vec<_> =
                 events.iter().filter_map(|event| event["message"].as_str()).map(str::trim_end).collect();
@@ -107,4 +109,11 @@ async fn failed_init(api: &Api, version: &Configuration, since_ms: u64) -> Resul
         }
     }
     Ok(None)
+}
+
+/// The function's own lines may have the same words.
+fn is_init_report(event: &&Value) -> bool {
+    let message = event["message"].as_str().unwrap_or_default();
+    message.starts_with("INIT_REPORT Init Duration: ")
+        || serde_json::from_str::<Value>(message).is_ok_and(|it| it["type"] == "platform.initReport")
 }

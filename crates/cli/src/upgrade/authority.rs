@@ -1,8 +1,5 @@
 //! `lanternfish authority`
 
-use std::collections::BTreeSet;
-use std::fs;
-
 use anyhow::Result;
 use clap::Subcommand;
 use model::Node;
@@ -11,14 +8,10 @@ use wire::{Authority, Rotation};
 use super::agent::Request;
 use super::gate::{self, Purpose};
 use super::rolling::{self, Rollout};
-use crate::files;
 use crate::machine::Machine;
 use crate::operator::Status;
 use crate::output::say;
-use crate::plan::{Plan, authority_in};
-
-/// Lies beside the authority while a replacement is unfinished. It lists the machines that the new one has signed for.
-const UNFINISHED_FILE: &str = "replacement.json";
+use crate::plan::{Plan, Replacement, authority_in};
 
 #[derive(Subcommand)]
 pub enum AuthorityCommand {
@@ -36,18 +29,14 @@ impl AuthorityCommand {
         let certificate = authority_in(&rollout.folder.dir);
         let mut authority = Authority::open(&certificate.with_file_name(""))?;
         // A stage that was cut short is done again, since the next is safe only once every node has had it.
-        let unfinished = certificate.with_file_name(UNFINISHED_FILE);
-        if authority.rotation() == Rotation::Settled && !unfinished.exists() {
+        let replacement = Replacement::in_folder(&rollout.folder.dir);
+        if authority.rotation() == Rotation::Settled && !replacement.is_unfinished() {
             authority = authority.advance()?;
         }
-        let nodes = Plan::read(&rollout.folder.dir)?.topology.nodes;
-        let machines: BTreeSet<_> = nodes.into_iter().map(|node| (node.machine, node.address.ip())).collect();
-        let mut signed_for =
-            if unfinished.exists() { files::read_json(&unfinished)? } else { BTreeSet::new() };
+        let topology = Plan::read(&rollout.folder.dir)?.topology;
         loop {
             if authority.rotation() == Rotation::SigningWithNew {
-                signed_for.extend(machines.iter().cloned());
-                files::write_json(&unfinished, &signed_for)?;
+                replacement.note_signing_for(&topology)?;
             }
             say!(
                 "{}",
@@ -59,18 +48,17 @@ impl AuthorityCommand {
             );
             distribute(&rollout, &authority).await?;
             rollout.restart_outdated(Purpose::NewAuthority).await?;
-            if authority.rotation() == Rotation::Settled && !signed_for.is_subset(&machines) {
+            if authority.rotation() == Rotation::Settled && !replacement.has_signed_only_for(&topology)? {
                 say!(
                     "A machine has left the cluster file since it got its certificates, so this begins again."
                 );
-                signed_for.clear();
-                fs::remove_file(&unfinished)?;
+                replacement.finish()?;
             } else if authority.rotation() == Rotation::Settled {
                 say!(
                     "The authority is replaced. Clients that trusted the old one need {}.",
                     certificate.display()
                 );
-                return Ok(fs::remove_file(&unfinished)?);
+                return replacement.finish();
             }
             authority = authority.advance()?;
         }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use model::{Catalog, HostId, PartitionId};
+use model::{Catalog, HostId, HostSpec, PartitionId};
 use protocol::Condition;
 
 use crate::Control;
@@ -43,6 +43,11 @@ impl Layout {
         self.hosts_in(partition).any(|host| host.is_up)
     }
 
+    fn share_up(&self, partition: PartitionId) -> f64 {
+        self.hosts_in(partition).filter(|host| host.is_up).count() as f64
+            / self.hosts_in(partition).count() as f64
+    }
+
     fn hosts_in(&self, partition: PartitionId) -> impl Iterator<Item = &Host> {
         self.0.values().filter(move |host| host.partition == partition)
     }
@@ -71,6 +76,7 @@ impl Layout {
 pub struct LayoutCheck {
     down: BTreeSet<HostId>,
     zones: Zones,
+    configured: Vec<HostSpec>,
 }
 
 impl LayoutCheck {
@@ -85,24 +91,25 @@ impl LayoutCheck {
             tokio::time::sleep(POLL_INTERVAL).await;
             down = &down & &hosts_not_serving(control).await;
         }
-        Self { down, zones }
+        let configured = control.topology.nodes.iter().flat_map(|node| node.hosts.clone()).collect();
+        Self { down, zones, configured }
     }
 
-    /// A move lasts, so it is held to the rules of the cluster file. Only a host's complaint gets a partition an owner.
+    /// A move lasts, so it is held to the rules of the cluster file, both now and once every host is back in service.
+    /// Only a host's complaint gets a partition an owner.
     pub fn check_move(&self, catalog: &Catalog, hosts: &BTreeSet<HostId>, to: PartitionId) -> Result<()> {
-        let before = self.layout(catalog);
-        let mut after = before.clone();
-        after.0.iter_mut().filter(|(id, _)| hosts.contains(id)).for_each(|(_, host)| host.partition = to);
-        before
-            .partitions()
-            .into_iter()
-            .try_for_each(|partition| {
+        let check = |before: Layout| {
+            let mut after = before.clone();
+            after.0.iter_mut().filter(|(id, _)| hosts.contains(id)).for_each(|(_, host)| host.partition = to);
+            before.partitions().into_iter().try_for_each(|partition| {
                 check_keeps_a_host(&before, &after, partition)?;
                 check_can_lose_a_zone(&before, &after, partition, |share| share < 0.5)
             })
-            .map_err(|problem| {
-                Error::conflict(format!("{problem}. Move fewer hosts, or as many from each zone"))
-            })
+        };
+        let checked = check(self.layout(catalog)).and_then(|()| check(self.with_every_host(catalog)));
+        checked.map_err(|problem| {
+            Error::conflict(format!("{problem}. Move fewer hosts, or as many from each zone"))
+        })
     }
 
     /// A partition without tenants needs no host. Draining one whole zone is the loss that zones are there for.
@@ -125,6 +132,16 @@ impl LayoutCheck {
             })
     }
 
+    fn with_every_host(&self, catalog: &Catalog) -> Layout {
+        let mut layout = Layout::of(catalog);
+        for spec in &self.configured {
+            let partition = *catalog.host_moves.get(&spec.id).unwrap_or(&spec.partition);
+            layout.0.entry(spec.id).or_insert(Host { partition, zone: None, is_up: true });
+        }
+        layout.0.iter_mut().for_each(|(id, host)| host.zone = self.zones.get(id).cloned());
+        layout
+    }
+
     fn layout(&self, catalog: &Catalog) -> Layout {
         let mut layout = Layout::of(catalog);
         for (id, host) in &mut layout.0 {
@@ -141,6 +158,11 @@ fn check_keeps_a_host(
 ) -> std::result::Result<(), String> {
     if before.serves(partition) && !after.serves(partition) {
         return Err(format!("Partition {partition} would have no host that serves"));
+    }
+    if after.share_up(partition) < before.share_up(partition).min(0.5) {
+        return Err(format!(
+            "Most of partition {partition}'s hosts would be down, so it could get no new owner"
+        ));
     }
     Ok(())
 }
