@@ -1,0 +1,15 @@
+# What the fixes of 0.4.0 cost
+
+Each bug's file has its own cost. These are the sales, on one machine of 32 virtual cores that ran nothing else. 4340c6d8 and a1828eeb ran in turn, three times each, with no warm-up.
+The second has the fixes to clones and invokes, but not those that followed from testing them.
+
+| `onsale --stretch 0.2` | Buyers' p99 at 4340c6d8, ms | At a1828eeb | Bystanders' p99 before | After |
+|---|---|---|---|---|
+| `--checkout python` | 30, 12, 13 | 16, 13, 13 | 15, 7.3, 6.9 | 10, 7.1, 7.3 |
+| `--checkout node` | 30, 26, 24 | 25, 23, 30 | 9.2, 6.8, 6.6 | 7.4, 6.7, 9.5 |
+| `--checkout python --snapstart --variant two-sales` | 456, 50, 181 | 213, 44, 56 | 68, 34, 47 | 70, 32, 26 |
+
+No run failed a buyer or a bystander, or had a violation. The differences are within the spread. The first pair ran on a new machine, and its host kept the second of them waiting for 30 s.
+
+The two sales reached at most 4,029 runs. Those that had [refused buyers](open-files.md) reached 4,389, in a longer run, so this is not yet proof that they are mended.
+Fastify, the hostile sale, the alias move and the warm path were not measured. A Node clone that uses `fetch` or TLS now loads them itself, which these sales may not show.
