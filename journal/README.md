@@ -68,6 +68,8 @@ gone from the tree; where it was built, its file names the commit.
 - [overload](overload.md): fair queueing and backpressure at five times capacity, and why refusing is not enough.
 - [invoke-cost](invoke-cost.md): a second try at half a million a second on one machine, which gained 5%.
 - [streaming](streaming.md): flow control for streamed responses, and why a stream's start ends its call.
+- [costs-of-fixes](costs-of-fixes.md): the sales before and after the fixes of 0.4.0.
+- [narrowed-promises](narrowed-promises.md): which promises were restored, and why others stay narrower.
 - [reproductions](reproductions.md): every bug's script run again, and new cases of users' reports.
 - [run-reports](run-reports.md): START, END and REPORT without a cost on every invoke.
 
