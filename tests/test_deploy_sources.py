@@ -184,7 +184,12 @@ def test_bundling_changes_no_modules_meaning(tenant, cli, folder):
     handler = "import seat from './prices/seat.cjs'\nexport const handler = async () => seat()"
     write(folder, {f"{script.stem}.mts": handler, "prices/seat.cjs": "module.exports = () => __dirname"})
     assert "prices/seat.cjs uses `__dirname`" in refusal(tenant, folder)
-    write(folder, {"prices/seat.cjs": "module.exports = (name) => require(name)"})
+    write(
+        folder,
+        {
+            "prices/seat.cjs": "module.exports = (name) => { for (const it of require(name)) { console.log(it) } }"
+        },
+    )
     assert "prices/seat.cjs uses `require(`" in refusal(tenant, folder)
 
     write(folder, {"prices/seat.cjs": "module.exports = () => require('path').sep"})
@@ -271,5 +276,36 @@ def test_an_install_script_can_run_a_hidden_file(cli, folder):
     write(
         folder, {".hooks/install.js": "", "package.json": {"scripts": {"prepare": "node .hooks/install.js"}}}
     )
+
+    assert cli("deploy")["version"] == "1"
+
+
+def test_a_module_that_moved_between_two_packages_is_shipped(cli, folder, tmp_path):
+    cli("init")
+    shared = {
+        "pyproject.toml": SETUPTOOLS.format("shared"),
+        "src/seats.py": "",
+        "build/lib/prices.py": "SEAT = 100",
+    }
+    write(tmp_path / "shared", shared)
+    needs = f'dependencies = ["shared @ {(tmp_path / "shared").as_uri()}"]'
+    write(
+        tmp_path / "outer",
+        {"pyproject.toml": SETUPTOOLS.format("outer") + needs, "src/prices.py": "SEAT = 80"},
+    )
+    write(folder, {"requirements.txt": "../outer"})
+    answer_with(folder, "__import__('prices').SEAT")
+
+    assert deployed(cli) == 80
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/deploy_refuses_stamped_source.md")
+def test_a_generated_source_may_differ_each_time(cli, folder):
+    cli("init", "node")
+    (folder / "index.mjs").unlink()
+    handler = "import { build } from './build'\nexport const handler = async () => build"
+    manifest = {"scripts": {"prepare": "echo export const build = $(date +%s%N)n > build.ts"}}
+    write(folder, {"index.ts": handler, "package.json": manifest})
+    run("npm", "run", "prepare", cwd=folder)
 
     assert cli("deploy")["version"] == "1"

@@ -125,8 +125,8 @@ fn check_none_asks_for_its_folder(bundle: &str, inputs: &Value, handler: &Path) 
 fn use_of_own_location(line: &str) -> Option<&str> {
     let is_computed = |call: &&str| {
         line.match_indices(*call).any(|(at, _)| {
-            let is_method =
-                line[..at].ends_with(|it: char| it == '.' || it.is_alphanumeric()) || line.ends_with(") {");
+            let is_method = line[..at].ends_with(|it: char| it == '.' || it.is_alphanumeric())
+                || line.ends_with(") {") && ["", "async", "static"].contains(&line[..at].trim());
             !is_method && !line[at + call.len()..].starts_with('"')
         })
     };

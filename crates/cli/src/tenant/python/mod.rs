@@ -133,8 +133,7 @@ fn install_once(
         .iter()
         .filter(|it| it.is_from_folder)
         .filter_map(|it| it.source.as_ref()?.canonicalize().ok());
-    let built_in_place = sources.filter(|it| needs_copy(it) && !copies.holds(it)).collect();
-    rebuild(built_in_place, reinstall, &mut copies)?;
+    rebuild(sources.collect(), reinstall, &mut copies)?;
     for source in installed.iter_mut().filter_map(|package| package.source.as_mut()) {
         *source = copies.to_originals(&source.to_string_lossy()).into();
     }
@@ -160,12 +159,18 @@ fn install_once(
 
 /// Replaces the packages that uv built in their own folders, because another package named them.
 fn rebuild(folders: BTreeSet<PathBuf>, mut uv: Command, copies: &mut LocalCopies) -> Result<()> {
-    if folders.is_empty() {
+    if folders.iter().all(|folder| !needs_copy(folder) || copies.holds(folder)) {
         return Ok(());
     }
     copies.clear()?;
+    // The others too, since removing one's stale module may remove another's file of that name.
     for folder in folders {
-        uv.arg(copies.add(folder)?.as_str());
+        let original = PathBuf::from(copies.to_originals(&folder.to_string_lossy()));
+        if needs_copy(&original) {
+            uv.arg(copies.add(original)?.as_str());
+        } else {
+            uv.arg(original);
+        }
     }
     copies.make()?;
     output(uv.args(["--no-deps", "--reinstall"])).map(drop)
