@@ -23,7 +23,23 @@ while os.path.exists(held):
     time.sleep(0.02)
 
 def handler(event, context):
+    time.sleep(event.get("sleep_s", 0))
     return "done"
+"""
+CALLS_ONCE = """
+import os, time
+import boto3, botocore.config, botocore.exceptions
+
+client = boto3.client("lambda", config=botocore.config.Config(retries={"total_max_attempts": 1}))
+
+def handler(event, context):
+    try:
+        client.invoke(FunctionName="sample")
+    except botocore.exceptions.ConnectionClosedError:
+        os.mknod(held := "/tmp/" + event["hold"])
+        while os.path.exists(held):
+            time.sleep(0.02)
+        return "reset"
 """
 
 
@@ -56,7 +72,7 @@ def break_links(cluster, name, peer):
 def deploy_held_in_init(cluster, hold, **settings):
     tenant, environment = cluster.new_tenant(), {"Variables": {"HOLD": hold.event["hold"]}}
     tenant.deploy_without_templates(
-        code=zip_of({"index.py": HELD_IN_INIT}), Environment=environment, Timeout=60, **settings
+        code=zip_of({"index.py": HELD_IN_INIT}), Environment=environment, **{"Timeout": 60} | settings
     )
     return tenant
 
@@ -106,3 +122,32 @@ def test_a_handler_that_waited_for_its_owner_is_not_said_to_have_timed_out(own_c
             time.sleep(3)
 
         assert answer.result().error["errorType"] == UNKNOWN
+
+
+def test_nor_is_one_whose_worker_was_paused_during_its_cold_start(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    with ThreadPoolExecutor() as pool, Hold() as hold:
+        answer = pool.submit(deploy_held_in_init(cluster, hold, Timeout=10).invoke, event={"sleep_s": 60})
+        eventually(lambda: hold.runs)
+
+        with paused(cluster, cluster.nodes("worker")):
+            hold.release()
+            time.sleep(2)
+
+        assert answer.result().error["errorType"] == UNKNOWN
+
+
+def test_a_functions_call_that_was_reset_does_not_begin_when_its_frontend_wakes(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1, "--frontends", 1)
+    with ThreadPoolExecutor() as pool, Hold() as in_init, Hold() as after_reset:
+        tenant = deploy_held_in_init(cluster, in_init)
+        tenant.deploy("caller", code=zip_of({"index.py": CALLS_ONCE}), MemorySize=256, Timeout=60)
+        answer = pool.submit(tenant.invoke, "caller", after_reset.event)
+        eventually(lambda: in_init.runs)
+
+        with paused(cluster, cluster.nodes("frontend")):
+            eventually(lambda: after_reset.runs)
+
+        after_reset.release()
+        assert answer.result().result == "reset"
+        assert runs_once_all_have_ended(cluster, in_init) == 1

@@ -7,6 +7,7 @@ mod backpressure;
 mod client_delay;
 mod hedge;
 pub mod lineage;
+mod long_stalls;
 mod owners;
 mod retry_budget;
 mod shared;
@@ -126,7 +127,9 @@ impl Invoker {
                     });
                     self.deadlines.within(until - now, acquire).await.unwrap_or(CallEvent::TimeUp)
                 }
-                Step::Ping { until } => self.workers.at(grant().worker).offer(now, until).await,
+                Step::Ping { until } => {
+                    self.workers.at(grant().worker).until_ready_for(invocation, now, until).await
+                }
                 // Boxed, so as not to enlarge the future of every other invoke.
                 Step::Send { budget, until } if open.call.may_run_twice() => {
                     sent = now;

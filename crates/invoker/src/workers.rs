@@ -18,6 +18,7 @@ use tokio::task::{spawn_local, yield_now};
 use tokio::time::{sleep, timeout};
 use wire::{Identity, Limits, Receiver, Sender, now};
 
+use crate::long_stalls::LongStalls;
 use crate::owners::Owners;
 use crate::stream::{Arrival, Relay, StreamSender};
 use crate::tickets::Tickets;
@@ -25,8 +26,16 @@ use crate::tickets::Tickets;
 const LIMITS: Limits = Limits { max_buffered_bytes: 256 << 20, silence: WORKER_LINK_SILENCE };
 /// A payload must leave this much room on its link, so that it can't make small ones overflow it.
 const HEADROOM_BYTES: usize = 1 << 20;
+/// A large payload is queued only behind fewer bytes than this. Its lease would be revoked as unused if it waited for seconds.
+const MAX_BYTES_AHEAD: usize = 2 << 20;
+/// Payloads of up to this size overtake larger ones on a link.
+const SMALL_PAYLOAD_BYTES: usize = 64 << 10;
+/// An invoke that has waited this long for its link gives its lease back, and takes a fresh one.
+const MAX_WAIT_FOR_LINK: Duration = Duration::from_millis(250);
+const LINK_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 pub struct Workers {
+    stalls: LongStalls,
     identity: Identity,
     /// Our own address, if this is a front-end.
     frontend: Option<SocketAddr>,
@@ -41,6 +50,7 @@ impl Workers {
         let workers = Self {
             identity: identity.clone(),
             frontend,
+            stalls: LongStalls::watch(),
             owners: owners.clone(),
             workers: RefCell::default(),
         };
@@ -66,7 +76,16 @@ impl Workers {
     fn dial(&self, address: SocketAddr) -> Rc<Worker> {
         let owners = self.owners.clone();
         let (state, answered, doubted, watched, silences) = Default::default();
-        let worker = Rc::new(Worker { address, owners, state, answered, doubted, watched, silences });
+        let worker = Rc::new(Worker {
+            address,
+            owners,
+            stalls: self.stalls.clone(),
+            state,
+            answered,
+            doubted,
+            watched,
+            silences,
+        });
         let (linked, identity, frontend) = (worker.clone(), self.identity.clone(), self.frontend);
         spawn_local(async move {
             let session = async |sender: Sender<WorkerRequest>, receiver| {
@@ -84,6 +103,7 @@ impl Workers {
 pub struct Worker {
     address: SocketAddr,
     owners: Rc<Owners>,
+    stalls: LongStalls,
     state: RefCell<State>,
     /// The offer that was out has been accepted, or its link has broken.
     answered: Notify,
@@ -114,17 +134,36 @@ pub struct Terms<'a> {
 struct SentRun {
     state: RunState,
     permit: IssuedPermit,
+    sent_at: Time,
 }
 
 enum RunState {
     Awaited(Waker),
     Ended(CallEvent),
-    /// Its client has left, or its deadline has passed. It can't begin after an answer, so its permit is still renewed.
+    /// Its client has left, or its deadline has passed. Nothing will answer it, so its permit is still renewed.
     Detached,
 }
 
 impl Worker {
-    pub async fn offer(&self, asked_at: Time, until: Time) -> CallEvent {
+    /// On `Ready` the invocation must be sent at once.
+    pub async fn until_ready_for(&self, invocation: &Invocation, asked_at: Time, until: Time) -> CallEvent {
+        let event = self.offer(asked_at, until).await;
+        let is_backed_up = |link: &Sender<_>| LIMITS.max_buffered_bytes - link.room() >= MAX_BYTES_AHEAD;
+        let must_wait = || {
+            self.stalls.has_just_had_one(now())
+                || invocation.payload.len() > SMALL_PAYLOAD_BYTES
+                    && self.state.borrow().link.as_ref().is_some_and(is_backed_up)
+        };
+        while event == CallEvent::Ready && must_wait() {
+            if now() >= until.min(asked_at + MAX_WAIT_FOR_LINK) {
+                return CallEvent::TimeUp;
+            }
+            Box::pin(sleep(LINK_POLL_INTERVAL)).await;
+        }
+        event
+    }
+
+    async fn offer(&self, asked_at: Time, until: Time) -> CallEvent {
         if self.state.borrow().reach.is_fresh(asked_at) {
             return CallEvent::Ready;
         }
@@ -188,7 +227,11 @@ impl Worker {
         let link = link.as_ref().filter(fits)?;
         let Terms { grant, budget: Budget { run_for: budget, start_by, permit_until, permit }, outstanding } =
             terms;
-        let ticket = runs.insert(|_| SentRun { state: RunState::Awaited(Waker::noop().clone()), permit });
+        let ticket = runs.insert(|_| SentRun {
+            state: RunState::Awaited(Waker::noop().clone()),
+            permit,
+            sent_at: now(),
+        });
         let (lease, start, permit_until) = (grant.lease, grant.start.clone(), Some(permit_until));
         let run = Run {
             ticket,
@@ -259,7 +302,9 @@ impl Worker {
                     }
                 }
                 Reply::Refused(ticket, refusal) => self.finish(ticket, CallEvent::Refused(refusal)),
-                Reply::AskToStart(ticket, term) => self.state.borrow_mut().renew_permit(ticket, term, now),
+                Reply::AskToStart(ticket, term) => {
+                    self.state.borrow_mut().renew_permit(ticket, term, &self.stalls, now)
+                }
             }
         }
         self.state.borrow_mut().link = None;
@@ -331,8 +376,10 @@ impl State {
         }
     }
 
-    fn renew_permit(&mut self, ticket: Ticket, term: Duration, now: Time) {
-        let is_renewed = self.runs.get_mut(ticket).map(|run| run.permit.renew(term, now)).is_some();
+    /// After a long stall the run is refused, and sent again if its client is still there.
+    fn renew_permit(&mut self, ticket: Ticket, term: Duration, stalls: &LongStalls, now: Time) {
+        let run = self.runs.get_mut(ticket).filter(|run| !stalls.has_had_one_since(run.sent_at, now));
+        let is_renewed = run.map(|run| run.permit.renew(term, now)).is_some();
         if let Some(link) = &self.link {
             link.send(&WorkerRequest::MayStart(ticket, is_renewed));
         }

@@ -56,4 +56,4 @@ pub use response_stream::{OutputWaits, ResponseSink};
 pub use runtime::InstalledRuntime;
 pub use sandbox::{Deadlines, Sandbox, is_platforms_timeout};
 pub use template::{Template, TemplateError};
-pub use worker_thread::thread_share;
+pub use worker_thread::{thread_share, thread_stalls};

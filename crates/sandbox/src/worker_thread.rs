@@ -27,7 +27,7 @@ pub fn thread_share(tenant: TenantId) -> Rc<ThreadShare> {
 }
 
 /// A handler may have been waiting for the worker during a stall, to be sent its event or to have its output read.
-pub(crate) fn thread_stalls() -> Rc<Stalls<Duration>> {
+pub fn thread_stalls() -> Rc<Stalls<Duration>> {
     thread_local!(static CURRENT: RefCell<Weak<Stalls<Duration>>> = RefCell::default());
     CURRENT.with_borrow(Weak::upgrade).unwrap_or_else(|| {
         let stalls = Stalls::watch(linux::now, MIN_STALL);

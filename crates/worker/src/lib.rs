@@ -59,6 +59,7 @@ struct Worker<B: Backend> {
     state: RefCell<State<B>>,
     run_queues: RunQueues,
     guard: Watchdog,
+    stalls: Rc<fairness::Stalls<std::time::Duration>>,
     /// Shares this thread among tenants when invokes come faster than it can pass them on.
     turns: Rc<wire::FairScheduler<model::TenantId>>,
     payloads: payloads::Payloads,
@@ -83,6 +84,7 @@ impl<B: Backend> Worker<B> {
             backend,
             state: RefCell::new(State::new(Scheduler::new(config, now()))),
             guard: Watchdog::default(),
+            stalls: sandbox::thread_stalls(),
             turns: wire::FairScheduler::start(),
             payloads: payloads::Payloads::default(),
             in_flight: stopping::InFlight::default(),

@@ -25,6 +25,15 @@ enum Entrance {
     Queued(Turn),
 }
 
+/// An invoke's, at the scheduler.
+struct Arrival {
+    at: Time,
+    /// How long it had spent in its run queue.
+    queued: Duration,
+    /// The total of this thread's stalls before it came.
+    stalled_before: Duration,
+}
+
 enum Admission {
     Warm(SandboxId),
     Waiting(oneshot::Receiver<Assignment>),
@@ -40,6 +49,7 @@ impl<B: Backend> Worker<B> {
         permits: Rc<PermitRequests>,
     ) -> impl Future<Output = Reply> + use<B> {
         let arrived = now();
+        let stalled_before = self.stalls.total(arrived.into());
         let entrance = match self.run_queues.enter(run.lease.version, arrived) {
             None => Entrance::Checked(self.admit(&run, arrived)),
             Some(turn) => Entrance::Queued(turn),
@@ -56,12 +66,26 @@ impl<B: Backend> Worker<B> {
             };
             let result = match admitted {
                 Ok(admission) => {
-                    worker.run(admission, &run, outlet.as_deref(), &permits, arrived + queued, queued).await
+                    worker
+                        .run(
+                            admission,
+                            &run,
+                            outlet.as_deref(),
+                            &permits,
+                            Arrival { at: arrived + queued, queued, stalled_before },
+                        )
+                        .await
                 }
                 Err(refusal) => Err(Failure::Refused(refusal)),
             };
             let after_waiting = |outcome| worker.fail_in_init(&run, outcome, now() - arrived);
-            let outcome = match result.map_err(|failure| excuse_init(failure, &run)) {
+            let outcome = match result.map_err(|failure| {
+                excuse_init(
+                    failure,
+                    &run,
+                    worker.stalls.total(now().into()).saturating_sub(stalled_before + ORDINARY_CODE_WAIT),
+                )
+            }) {
                 Ok(outcome) => outcome,
                 Err(Failure::Init(outcome)) => after_waiting(outcome.of_init_for(&run.invocation)),
                 Err(Failure::InitTooSlow { timeout_s }) => after_waiting(
@@ -98,15 +122,13 @@ impl<B: Backend> Worker<B> {
 
     /// When this returns, the seat is free, and the code has answered, is dead, or was never given the payload.
     /// The exception is a sandbox that is slow to die, which keeps its seat and the guard's watch until it has.
-    /// The invoke had spent `queued` in its run queue before it `arrived` at the scheduler.
     async fn run(
         self: &Rc<Self>,
         mut admission: Admission,
         run: &Run,
         outlet: Option<&Outlet>,
         permits: &PermitRequests,
-        arrived: Time,
-        queued: Duration,
+        Arrival { at: arrived, queued, stalled_before }: Arrival,
     ) -> Result<Outcome, Failure> {
         let cost = wire::INVOKE_COST + run.invocation.payload.len();
         self.turns.turn(run.lease.claim.tenant, cost).await;
@@ -159,7 +181,8 @@ impl<B: Backend> Worker<B> {
             let timeout = self.timeout_of(run);
             let for_code =
                 wait.map_or(Duration::ZERO, |it: Wait| it.for_code.saturating_sub(ORDINARY_CODE_WAIT));
-            let delay = delay_on_its_way(run, timeout) + for_code + (began - ready);
+            let stalled = self.stalls.total(began.into()).saturating_sub(stalled_before + ORDINARY_DELAY);
+            let delay = delay_on_its_way(run, timeout) + stalled.max(for_code + (began - ready));
             // A synchronous caller gives up at the start-by time. A queued event's, whose budget alone is longer than the timeout,
             // waits for a whole run after it. Cutting that payload off would leave the runtime waiting until it timed out.
             let deliver_by = if run.budget + queued > timeout { run.lease.end } else { run.start_by };
@@ -269,10 +292,13 @@ fn delay_on_its_way(run: &Run, timeout: Duration) -> Duration {
     timeout.saturating_sub(run.budget + ORDINARY_DELAY)
 }
 
-/// An init is not called too slow if its invoke came late. No handler has run, so that is safe to retry.
-fn excuse_init(failure: Failure, run: &Run) -> Failure {
+/// An init is not called too slow if its invoke came late, or this thread `stalled` for long. No handler has run, so that is safe to retry.
+fn excuse_init(failure: Failure, run: &Run, stalled: Duration) -> Failure {
     let Failure::InitTooSlow { timeout_s } = failure else { return failure };
-    match is_platforms_timeout(delay_on_its_way(run, Duration::from_secs(timeout_s.into())), run.budget) {
+    match is_platforms_timeout(
+        delay_on_its_way(run, Duration::from_secs(timeout_s.into())) + stalled,
+        run.budget,
+    ) {
         true => Failure::Refused(Refusal::Expired),
         false => failure,
     }

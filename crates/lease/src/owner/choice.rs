@@ -192,15 +192,21 @@ impl Owner {
         fit: impl Fn(SeatId) -> bool,
     ) -> Option<SeatId> {
         let mut seats = self.seats.idle(version).take(MAX_SEATS_EXAMINED).filter(|&id| fit(id));
-        let is_slow = |id: &SeatId| self.members[id.member()].is_slow;
-        let is_near = |id: &SeatId| self.members[id.member()].zone == zone && !is_slow(id);
+        // A lease on a misplaced sandbox would use up the allowance that another version's provisioned ones need.
+        let is_last_resort =
+            |id: &SeatId| self.members[id.member()].is_slow || self.is_misplaced(id.member(), version);
+        let is_near = |id: &SeatId| self.members[id.member()].zone == zone && !is_last_resort(id);
         if zone.is_some()
             && let Some(near) = self.seats.idle(version).take(ZONE_CHOICES).find(|id| is_near(id) && fit(*id))
         {
             return Some(near);
         }
         let newest = seats.next()?;
-        Some(if is_slow(&newest) { seats.find(|id| !is_slow(id)).unwrap_or(newest) } else { newest })
+        Some(if is_last_resort(&newest) {
+            seats.find(|id| !is_last_resort(id)).unwrap_or(newest)
+        } else {
+            newest
+        })
     }
 
     /// Whether the version has as many sandboxes as its limit, counting those that are starting.

@@ -197,6 +197,6 @@ impl Owner {
             self.seats.stock(version.id).total() < allowance
                 || seats.len().checked_sub(allowance as usize).is_none_or(|rest| others.nth(rest).is_some())
         };
-        member.takes_new_work() && could_be_leased()
+        member.takes_new_work() && !self.is_misplaced(index, version.id) && could_be_leased()
     }
 }

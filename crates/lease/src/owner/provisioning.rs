@@ -55,11 +55,23 @@ impl Owner {
         if !self.accounts.provisions.is_empty() {
             self.provisioned_versions_on(index).for_each(|version| here.increment(version));
         }
-        here.retain(|version, count| {
-            *count = count.saturating_sub(self.allowance_on(index, *version));
-            *count > 0
-        });
-        self.provisioning.misplaced.insert(index, here);
+        let mut here: Vec<_> = here.drain().collect();
+        here.sort_unstable();
+        let (mut misplaced, mut left_by_pool) = (Table::default(), Table::default());
+        for (version, count) in here {
+            let (provision, allowance) =
+                (&self.accounts.provisions[&version], self.allowance_on(index, version));
+            // A pool's versions share its allowance, but not for the sandboxes that a burst has left beyond those provisioned.
+            let kept = u64::from(count) * u64::from(self.to_keep(provision))
+                / u64::from(self.usable(version).max(1));
+            let (kept, left) =
+                (count.min(kept as u32), left_by_pool.entry(provision.of.pool).or_insert(allowance));
+            let excess = count.saturating_sub(allowance).max(kept.saturating_sub(*left));
+            *left = left.saturating_sub(kept);
+            misplaced.extend((excess > 0).then_some((version, excess)));
+        }
+        self.provisioning.misplaced.remove(&index);
+        self.provisioning.misplaced.extend((!misplaced.is_empty()).then_some((index, misplaced)));
     }
 
     /// One of the version's sandboxes on this host has been cleared.
@@ -114,7 +126,13 @@ impl Owner {
             }
         }
         let usable = by_host.iter().filter(|(index, _)| !self.seats.is_stranded(**index));
-        usable.map(|(&index, &count)| count.min(self.allowance_on(index, version))).sum()
+        let misplaced =
+            |index| self.provisioning.misplaced.get(&index).map_or(0, |here| here.count(&version));
+        usable
+            .map(|(&index, &count)| {
+                count.saturating_sub(misplaced(index)).min(self.allowance_on(index, version))
+            })
+            .sum()
     }
 
     /// It has no bound unless the version is provisioned.

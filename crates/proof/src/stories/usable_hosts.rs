@@ -205,3 +205,29 @@ fn a_sale_that_fills_the_seats_waits_out_a_burst_but_not_a_flood() {
     let last = *sell(&mut world, 900, ms(0)).last().unwrap();
     assert_eq!(world.judge.call(last).answer, Some(Err(InvokeError::OutOfCapacity)));
 }
+
+#[test]
+fn the_provisioned_sandboxes_of_two_functions_in_one_pool_can_be_used_together() {
+    let mut world = World::selling(roomy(4), 16, 3);
+    world.change(Change::Deploy { name: EXPORT, timeout_s: 3 });
+    world.reserve(None);
+    world.order(&[B, C, D], Some(HostOrder::Drain));
+    [CHECKOUT, EXPORT].into_iter().for_each(|name| world.change(Change::Provision(name, 7)));
+    world.wait(secs(3));
+
+    world.order(&[B, C, D], None);
+
+    world.wait(secs(3));
+    for names in [[CHECKOUT, EXPORT], [EXPORT, CHECKOUT]] {
+        let mut world = world.clone();
+        let cold_starts = world.judge.cold_starts;
+        let calls = names
+            .map(|name| [name; 7])
+            .concat()
+            .into_iter()
+            .map(|name| world.invoke_at(CALLER, name, secs(1)))
+            .collect::<Vec<_>>();
+        calls.into_iter().for_each(|call| assert_eq!(world.outcome(call), Ok(Success)));
+        assert_eq!(world.judge.cold_starts, cold_starts);
+    }
+}
