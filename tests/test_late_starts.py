@@ -8,7 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from signal import SIGCONT, SIGSTOP
+from signal import SIGCONT, SIGSTOP, SIGTERM
 
 import pytest
 from harness import Hold, eventually, zip_of
@@ -151,3 +151,23 @@ def test_a_functions_call_that_was_reset_does_not_begin_when_its_frontend_wakes(
         after_reset.release()
         assert answer.result().result == "reset"
         assert runs_once_all_have_ended(cluster, in_init) == 1
+
+
+@pytest.mark.xfail(strict=False, reason="journal/bugs/stopping_frontends_pause_times_out_functions.md")
+def test_a_functions_call_is_reset_if_its_frontend_is_paused_as_it_stops(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1, "--frontends", 1)
+    frontend = cluster.node("frontend-0")
+    with ThreadPoolExecutor() as pool, Hold() as in_init, Hold() as after_reset:
+        tenant = deploy_held_in_init(cluster, in_init)
+        tenant.deploy("caller", code=zip_of({"index.py": CALLS_ONCE}), MemorySize=256)
+        answer = pool.submit(tenant.invoke, "caller", after_reset.event)
+        eventually(lambda: in_init.runs)
+
+        cluster.signal(frontend, SIGTERM)
+        time.sleep(2)
+
+        try:
+            with paused(cluster, [frontend]):
+                eventually(lambda: after_reset.runs, within=6)
+        finally:
+            eventually(lambda: in_init.release() or after_reset.release() or answer.done())
