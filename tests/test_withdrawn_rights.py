@@ -1,7 +1,9 @@
 """A right, a domain or a secret that was withdrawn is gone at every front-end, and the rest still works."""
 
 from concurrent.futures import ThreadPoolExecutor
+from signal import SIGKILL
 
+import pytest
 from harness import Hold, eventually, returning, zip_of
 from harness.code import SAMPLES
 from harness.wires import wire_to_etcd
@@ -111,3 +113,28 @@ def test_a_run_reads_no_secret_once_its_tenant_is_suspended(cluster, tenant):
         cluster.cli("tenant", "suspend", tenant.name)
 
     assert run.result().result == "AccessDeniedException"
+
+
+@pytest.mark.xfail(strict=False, reason="journal/bugs/unrelated_role_cancels_second_run.md")
+def test_a_new_role_does_not_cancel_the_second_run_of_a_call(own_cluster):
+    """Not strict, since it takes a caller on another worker than its callee."""
+    cluster = own_cluster("--partitions", 1, "--seats", 20)
+    tenant, retried = (
+        cluster.new_tenant(),
+        {"Tags": {"lanternfish:retry-on-host-loss": "true"}, "Timeout": 30},
+    )
+    source = """import boto3, json
+def handler(event, _):
+    return boto3.client("lambda").invoke(FunctionName="sample", Payload=json.dumps(event)).get("FunctionError")
+"""
+    tenant.deploy(**retried)
+    tenant.deploy("caller", code=zip_of({"index.py": source}), **retried)
+
+    with ThreadPoolExecutor(12) as pool, Hold() as hold:
+        runs = [pool.submit(tenant.invoke, "caller", hold.event) for _ in range(12)]
+        eventually(lambda: hold.runs == 12)
+        new_role(tenant, "unused")
+        cluster.signal(cluster.node("worker-0"), SIGKILL)
+        eventually(lambda: hold.release() or all(run.done() for run in runs))
+
+    assert [run.result().result for run in runs] == [None] * 12
