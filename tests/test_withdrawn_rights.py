@@ -118,7 +118,7 @@ def test_a_run_reads_no_secret_once_its_tenant_is_suspended(cluster, tenant):
 @pytest.mark.xfail(strict=False, reason="journal/bugs/unrelated_role_cancels_second_run.md")
 def test_a_new_role_does_not_cancel_the_second_run_of_a_call(own_cluster):
     """Not strict, since it takes a caller on another worker than its callee."""
-    cluster = own_cluster("--partitions", 1, "--seats", 20)
+    cluster = own_cluster("--workers", 3, "--partitions", 1, "--seats", 14)
     tenant, retried = (
         cluster.new_tenant(),
         {"Tags": {"lanternfish:retry-on-host-loss": "true"}, "Timeout": 30},

@@ -9,4 +9,4 @@
 
 **Fix:** None yet, for lack of time. The second run could leave the count out, since the call was allowed when it began.
 
-**Test:** `test_a_new_role_does_not_cancel_the_second_run_of_a_call`, which is expected to fail.
+**Test:** `test_a_new_role_does_not_cancel_the_second_run_of_a_call`, which is expected to fail. It showed the bug in one run of three, as placement decides.
