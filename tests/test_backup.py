@@ -76,6 +76,8 @@ def test_history_that_is_damaged_or_lost_stops_a_backup_or_restore_unless_it_is_
     old.cli("backup", whole)
 
     old.kill_all("control")
+    (manifests := old.dir / "data/bucket/usage/0/manifests").mkdir(parents=True, exist_ok=True)
+    (manifests / "1").touch()
     for file in [*old.dir.glob("data/bucket/usage/*/*/*"), *tmp_path.glob("lanternfish-code/history-*")]:
         file.write_bytes(b"damaged")
 

@@ -15,6 +15,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 from harness import ROLE, SAMPLE, Tenant, at_once, eventually, refused, returning
+from harness.bucket import stored_zips
 from harness.certificates import make_certificate
 from harness.code import go_program
 from harness.netns import in_network, private_machine, without_routes
@@ -518,3 +519,15 @@ def test_an_image_may_link_its_run_folder_or_a_device(files, tenant, registry):
     deploy(tenant, registry.push("aws:unusual", *aws_layers(), layer, Cmd=["app.handler"], **AWS_CONFIG))
 
     assert tenant.invoke(event={"at": "open('/run/shop').read()"}).result == "open"
+
+
+def test_deploying_an_image_again_stores_the_parts_that_the_bucket_has_lost(tenant, registry):
+    before, uri = stored_zips(tenant.cluster), push_static(registry, "shop/mended:1")
+    deploy(tenant, uri)
+    parts = stored_zips(tenant.cluster) - before
+    for part in parts:
+        part.unlink()
+
+    deploy(tenant, uri, "again")
+
+    assert parts and parts <= stored_zips(tenant.cluster)

@@ -17,6 +17,7 @@ import pytest
 import urllib3
 from harness import SAMPLE, Hold, browse, eventually, refused, require, run, zip_of
 from harness.code import SAMPLES, go_program
+from test_history import until_counted
 
 NODE, GO = "nodejs20.x", "provided.al2023"
 BOTH = pytest.mark.parametrize("runtime", [NODE, GO])
@@ -217,6 +218,9 @@ def test_a_stream_whose_worker_is_lost_ends_in_an_error_and_is_not_run_again(own
         body, ending = stream.rest()
     assert body == b"" and ending["ErrorCode"] in ("Lanternfish.OutcomeUnknown", "Sandbox.Timedout")
     assert not cluster.metric("frontend", "lanternfish_second_runs_total")
+    if ending["ErrorCode"] == "Lanternfish.OutcomeUnknown":
+        until_counted(tenant, unknown_outcomes=1)
+        assert any("an invoke failed" in log.read_text() for log in cluster.dir.glob("logs/frontend-*.log"))
 
 
 def test_a_run_that_has_sent_nothing_is_run_again_if_its_function_asks(own_cluster):

@@ -1,5 +1,6 @@
 //! Zips and images in the bucket. Each is one object, whose chunks are read by range.
 
+use std::collections::HashSet;
 use std::io::Write;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -107,6 +108,30 @@ impl CodeStore {
             bucket.put_either(&blob.key(), &blob.spare().key(), sealed).await
         };
         store.await.context("storing code")
+    }
+
+    /// Stores a zip under every name that it has among `in_use`, too. Uploads that overlapped each got a name of their own.
+    pub async fn put_and_mend(&self, code: Code, zip: Bytes, in_use: &HashSet<Code>) -> Result<()> {
+        for twin in in_use.iter().filter(|it| it.hash == code.hash && **it != code) {
+            self.put(*twin, zip.clone()).await?;
+        }
+        self.put(code, zip).await
+    }
+
+    /// Whether the bucket says promptly that it has no whole copy of one of them.
+    pub async fn lacks_any(&self, codes: Vec<Code>) -> bool {
+        let lacks = |code| async move {
+            let (bucket, blob) = (self.bucket().ok()?, EncryptedBlob::of(code));
+            let whole = Some(blob.sealed_bytes());
+            Some(
+                bucket.size(&blob.key()).await.ok()? != whole
+                    && bucket.size(&blob.spare().key()).await.ok()? != whole,
+            )
+        };
+        let answers = stream::iter(codes).map(lacks).buffer_unordered(CHUNKS_IN_FLIGHT);
+        timeout(UNREACHABLE_AFTER, answers.any(|it| std::future::ready(it == Some(true))))
+            .await
+            .unwrap_or(false)
     }
 
     /// Opened, and checked against its hash.

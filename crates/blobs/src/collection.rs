@@ -24,6 +24,8 @@ const ROUNDS_PER_RETENTION: u32 = 8;
 const LISTINGS_PER_RETENTION: u32 = 4;
 const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(60);
 const INCARNATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// A write to a folder that has made no progress for this long has failed its caller.
+const DRAFT_TIMEOUT: Duration = Duration::from_secs(60);
 const DELETIONS_AT_ONCE: usize = 16;
 
 /// How long a zip stays after its last use: the retention, and the waits for one listing and two rounds.
@@ -108,6 +110,7 @@ impl Collector {
         let deleted = self.delete_expired().await;
         // While code is missing the operator is at work, and should soon see the result.
         if self.rounds_to_listing == 0 || *self.missing.borrow() > 0 {
+            self.bucket.remove_drafts(DRAFT_TIMEOUT).await;
             self.list(used, uploads).await?;
             self.rounds_to_listing = self.retention_rounds / LISTINGS_PER_RETENTION;
         }

@@ -97,6 +97,12 @@ pub fn start(config: &NodeConfig, store: CodeStore, mirror: Mirror) -> Result<wa
     Ok(is_finished)
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Pass {
+    Copy,
+    Check,
+}
+
 struct Migration {
     store: CodeStore,
     mirror: Mirror,
@@ -143,12 +149,13 @@ impl Migration {
         Ok(())
     }
 
-    /// Another node may be interrupted while it writes the same blob, which in Garage can undo our write. So all are read
-    /// again once no node is copying. One that begins later finds every blob there, and writes none.
+    /// Another node may be interrupted while it writes the same blob, which in Garage can undo our write. So a node writes only
+    /// while its marker is there, and a second pass, which writes nothing, reads every blob once no marker is. A node that
+    /// begins later finds every blob there, and writes none.
     async fn copy_and_check(&self) -> Result<()> {
         let ([copied, checked], bucket) = (&mut *self.done.lock().await, self.store.bucket()?);
         bucket.put(&self.marker, Bytes::new()).await?;
-        self.copy_all(copied).await?;
+        self.copy_all(copied, Pass::Copy).await?;
         bucket.delete(&self.marker).await?;
         if checked.len() < copied.len() {
             let began = Instant::now();
@@ -157,11 +164,11 @@ impl Migration {
             }
             sleep(RETRY_DELAY).await;
         }
-        self.copy_all(checked).await
+        self.copy_all(checked, Pass::Check).await.inspect_err(|_| *copied = std::mem::take(checked))
     }
 
     /// New uploads go straight to the bucket, so what the catalog names now is all that there is to copy.
-    async fn copy_all(&self, done: &mut HashSet<Code>) -> Result<()> {
+    async fn copy_all(&self, done: &mut HashSet<Code>, pass: Pass) -> Result<()> {
         let catalog = self.mirror.catch_up().await?;
         ensure!(!catalog.is_being_restored, "a backup is being restored");
         let (uploads, all): (HashSet<_>, HashSet<_>) =
@@ -171,7 +178,7 @@ impl Migration {
         let waiting: Vec<_> = all.difference(done).copied().collect();
         let (mut remaining, mut outcome) = (waiting.len() as u64, Ok(()));
         set_remaining("code", remaining);
-        let copy = |code| self.copy(code, uploads.contains(&code)).map(move |copied| (code, copied));
+        let copy = |code| self.copy(code, uploads.contains(&code), pass).map(move |copied| (code, copied));
         let mut copies = stream::iter(waiting).map(copy).buffer_unordered(BLOBS_AT_ONCE);
         while let Some((code, copied)) = copies.next().await {
             if copied.is_ok() {
@@ -185,7 +192,7 @@ impl Migration {
         outcome
     }
 
-    async fn copy(&self, code: Code, is_upload: bool) -> Result<()> {
+    async fn copy(&self, code: Code, is_upload: bool, pass: Pass) -> Result<()> {
         if let Ok(Some(_)) = self.store.get_from_bucket(code).await {
             return Ok(());
         }
@@ -195,6 +202,7 @@ impl Migration {
             Err(_) if !is_upload && old.has_every_server() => return Ok(()),
             zip => zip.context("no NATS server has it")?,
         };
+        ensure!(pass == Pass::Copy, "the bucket has lost it since it was copied");
         self.store.put(code, zip).await?;
         self.store.get_from_bucket(code).await?.map(drop).context("the bucket did not keep it")
     }

@@ -22,6 +22,9 @@ const MIN_BYTES_PER_S: f64 = 2e6;
 /// Even through one endpoint, behind which a new connection may reach another of the store's nodes.
 const MIN_ATTEMPTS: usize = 3;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_BACKOFF: Duration = Duration::from_secs(2);
+/// How stores ask for fewer calls. `object_store` gives an answer's status and body only as text.
+const THROTTLING: [&str; 3] = ["SlowDown", "503 Slow Down", "429 Too Many Requests"];
 
 /// Hashing and TLS run here, so that they never hold up a node's own thread.
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
@@ -129,10 +132,16 @@ impl Hedger {
                         return Some(answer);
                     }
                     Ok((endpoint, Err(error))) => {
-                        failure = Some(Error::Failed(format!("{error:#}")));
+                        let message = format!("{error:#}");
+                        let is_throttled = THROTTLING.iter().any(|sign| message.contains(sign));
+                        failure = Some(Error::Failed(message));
                         pause = if started >= endpoints { RETRY_DELAY } else { Duration::ZERO };
-                        // A sound node that waits in vain for a hung peer fails slowly, and may succeed the next time.
-                        if started == attempts && attempts > 1 && began.elapsed() >= slow {
+                        if started == attempts && attempts > 1 && is_throttled {
+                            // Exponential backoff with jitter.
+                            let backoff = began.elapsed().clamp(RETRY_DELAY, MAX_BACKOFF);
+                            running.push(try_after(backoff.mul_f64(rand::random_range(0.5..1.0)), endpoint));
+                        } else if started == attempts && attempts > 1 && began.elapsed() >= slow {
+                            // A sound node that waits in vain for a hung peer fails slowly, and may succeed the next time.
                             running.push(try_after(HEDGE_DELAY / 2, endpoint));
                         } else if started == attempts && running.is_empty() {
                             return None;
@@ -198,6 +207,18 @@ mod tests {
         };
 
         assert!(hedger.race(3, 0, attempt).await.is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_throttled_call_backs_off_until_it_is_taken() {
+        let (began, calls) = (Instant::now(), &AtomicUsize::new(0));
+        let attempt = |_| async move {
+            calls.fetch_add(1, Ordering::Relaxed);
+            if began.elapsed() < Duration::from_secs(4) { Err("<Code>SlowDown</Code>") } else { Ok(()) }
+        };
+
+        assert!(Hedger::default().race(1, 0, attempt).await.is_ok());
+        assert!(calls.load(Ordering::Relaxed) < 15);
     }
 
     #[tokio::test(start_paused = true)]

@@ -4,6 +4,8 @@
 //! reused for other contents, nor written again once it may have been deleted. Absence may be temporary: a store that
 //! has lost a disk answers 404 until it has healed.
 
+pub mod damage;
+mod drafts;
 #[cfg(feature = "faults")]
 pub mod faults;
 mod hedge;
@@ -28,6 +30,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use tokio::time::timeout;
 
+pub use crate::damage::Damage;
 use crate::hedge::Hedger;
 pub use crate::s3::{KEY_FILE, SignedReader, UrlSigner};
 
@@ -221,11 +224,14 @@ impl Bucket {
         self.call("get", key, USUAL_BYTES, get).await
     }
 
-    /// The range must begin within the object, and is cut short at its end.
+    /// The range is cut short at the object's end, and so may be empty.
     pub async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Option<Bytes>> {
         let Range { start, end } = range;
         self.call("get", key, end.saturating_sub(start), move |store, path| async move {
-            unless_absent(store.get_range(&path, start..end).await)
+            match unless_absent(store.get_range(&path, start..end).await) {
+                Err(_) if store.head(&path).await.is_ok_and(|it| it.size <= start) => Ok(Some(Bytes::new())),
+                outcome => outcome,
+            }
         })
         .await
     }
@@ -356,6 +362,7 @@ mod tests {
         assert_eq!(listed.iter().map(|object| object.location.as_ref()).collect::<Vec<_>>(), ["a/1", "a/2"]);
         assert_eq!(bucket.get("a/1").await.unwrap().unwrap(), "contents");
         assert_eq!(bucket.get_range("a/1", 3..99).await.unwrap().unwrap(), "tents");
+        assert_eq!(bucket.get_range("a/1", 8..99).await.unwrap().unwrap(), "");
         assert_eq!(bucket.size("a/1").await.unwrap(), Some(8));
 
         bucket.delete("a/1").await.unwrap();

@@ -1,5 +1,6 @@
 //! What `lanternfish status` and the alerts say of the bucket.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bucket::Bucket;
@@ -14,6 +15,7 @@ pub struct BucketHealth {
     location: String,
     error: watch::Receiver<Option<String>>,
     missing_code: watch::Receiver<usize>,
+    damaged: watch::Receiver<BTreeSet<String>>,
 }
 
 impl BucketHealth {
@@ -27,6 +29,7 @@ impl BucketHealth {
         let missing_code = blobs::collection::start(bucket.clone(), mirror, is_migrated, &config.settings);
         let (location, node) = (bucket.location().to_owned(), config.node.name.clone());
         let (report, error) = watch::channel(None);
+        let (report_damage, damaged) = watch::channel(BTreeSet::new());
         tokio::spawn(async move {
             loop {
                 let error = bucket.probe(&node).await.err().map(|error| format!("{error:#}"));
@@ -34,10 +37,13 @@ impl BucketHealth {
                 if let (None, Some(error)) = (report.send_replace(error.clone()), error) {
                     tracing::error!("{error}");
                 }
+                if report.borrow().is_none() {
+                    _ = bucket::damage::exchange(&bucket).await.map(|keys| report_damage.send_replace(keys));
+                }
                 tokio::time::sleep(PROBE_INTERVAL).await;
             }
         });
-        Self { location, error, missing_code }
+        Self { location, error, missing_code, damaged }
     }
 
     pub fn status(&self) -> BucketStatus {
@@ -46,6 +52,7 @@ impl BucketHealth {
             location: self.location.clone(),
             error: self.error.borrow().clone(),
             missing_code: *self.missing_code.borrow(),
+            damaged: self.damaged.borrow().clone(),
             migrating: migrating.map(|(what, items)| (what.to_owned(), items)).collect(),
         }
     }

@@ -4,6 +4,7 @@
 //! bytecode. A background task compiles whatever was left: zips that took too long, that came when this node was
 //! busy, or that were restored from a backup. No failure here fails a tenant's call.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -82,7 +83,14 @@ pub async fn compile_latest(
 ) -> Vec<Compiled> {
     let mut results = Vec::new();
     let end = Instant::now() + CALL_TIMEOUT;
-    let uploads: Vec<_> = pending_in(&account.functions[function].latest).collect();
+    let latest = &account.functions[function].latest;
+    let mut uploads: Vec<_> = pending_in(latest).collect();
+    // The bucket may have lost the bytecode of a zip that is uploaded again.
+    let repeated = at_hand.iter().map(|(upload, _)| *upload).filter(|it| latest.compiled_from(*it).is_some());
+    for upload in Vec::from_iter(repeated) {
+        let pending = Pending { upload, runtime: latest.runtime, earlier: None };
+        uploads.extend(is_result_lost(&caller.control, account, pending).await.then_some(pending));
+    }
     for pending in uploads {
         caller.begin_upload(pending.upload.zip_bytes).await;
         let zip = at_hand.iter().find(|(code, _)| *code == pending.upload).map(|(_, zip)| zip.clone());
@@ -101,7 +109,12 @@ pub fn attach(function: &mut Function, results: &[Compiled]) {
     let outdated = outdated.filter_map(|version| {
         let known = || version.compiled.iter().chain(results);
         let find = |upload| known().find(|compiled| compiled.is_of(upload, version.runtime)).copied();
-        let wanted: Vec<_> = version.uploads().filter_map(find).collect();
+        // Another runtime's result stays until this one has its own, since it may be the only copy that workers have.
+        let stand_in = |upload: Code| {
+            let other = version.compiled.iter().find(|it| it.upload == upload.hash && it.zip.is_some());
+            other.filter(|_| version.awaiting_bytecode().any(|it| it == upload)).copied()
+        };
+        let wanted: Vec<_> = version.uploads().filter_map(|it| find(it).or_else(|| stand_in(it))).collect();
         (wanted != version.compiled).then_some((version, wanted))
     });
     for (version, wanted) in outdated.take(MAX_VERSIONS_PER_CHANGE) {
@@ -163,7 +176,9 @@ async fn compile(
     zip: Option<Bytes>,
     deadline: Deadline,
 ) -> Result<Compiled> {
-    if let Some(compiled) = find_result(account, pending) {
+    if let Some(compiled) = find_result(account, pending)
+        && !(zip.is_some() && is_result_lost(control, account, pending).await)
+    {
         return Ok(compiled);
     }
     ensure!(has_room(control, account, pending), "the account has no room for bytecode");
@@ -192,7 +207,7 @@ async fn compile(
     let output = spawn_blocking(run).await?;
     metrics::histogram!("lanternfish_bytecode_compile_seconds").record(began.elapsed());
     let Some((code, zip)) = output? else { return Ok(without_bytecode) };
-    control.code.put(code, zip).await?;
+    control.code.put_and_mend(code, zip, &account.compiled_zips()).await?;
     Ok(Compiled { zip: Some(code), ..without_bytecode })
 }
 
@@ -202,6 +217,17 @@ fn has_room(control: &Control, account: &Account, pending: Pending) -> bool {
 
 fn find_result(account: &Account, Pending { upload, runtime, .. }: Pending) -> Option<Compiled> {
     account.versions().flat_map(|version| &version.compiled).find(|it| it.is_of(upload, runtime)).copied()
+}
+
+async fn is_result_lost(
+    control: &Control,
+    account: &Account,
+    Pending { upload, runtime, .. }: Pending,
+) -> bool {
+    let results =
+        account.versions().flat_map(|version| &version.compiled).filter(|it| it.is_of(upload, runtime));
+    let zips = HashSet::<_>::from_iter(results.filter_map(|compiled| compiled.zip));
+    control.code.lacks_any(Vec::from_iter(zips)).await
 }
 
 fn pending_in(version: &Version) -> impl Iterator<Item = Pending> {

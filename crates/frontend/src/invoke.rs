@@ -59,7 +59,6 @@ pub struct Invokes {
     successes: Counter,
     function_errors: Counter,
     platform_errors: Counter,
-    failures_logged: Cell<(Instant, u32)>,
 }
 
 /// Whose invoke it is, and on what grounds we think so.
@@ -152,7 +151,6 @@ impl Invokes {
             successes: ended("success"),
             function_errors: ended("function_error"),
             platform_errors: ended("platform_error"),
-            failures_logged: Cell::new((Instant::now(), 0)),
         }
     }
 
@@ -216,7 +214,7 @@ impl Invokes {
         let request_id = invocation.request_id;
         let answer = answer.inspect_err(|error| {
             if error.is_our_fault() {
-                self.log_failure(request_id, target, error);
+                log_failure(request_id, target, error);
             }
         })?;
         match answer.outcome.ending {
@@ -226,7 +224,7 @@ impl Invokes {
             Ending::FunctionError => self.function_errors.increment(1),
             Ending::PlatformError => {
                 self.platform_errors.increment(1);
-                self.log_failure(request_id, target, &String::from_utf8_lossy(&answer.outcome.payload));
+                log_failure(request_id, target, &String::from_utf8_lossy(&answer.outcome.payload));
             }
         }
         let timing = asked_for_lease.map(|asked_for_lease| {
@@ -236,17 +234,6 @@ impl Invokes {
             timing::header(moments, answer.outcome.timing)
         });
         Ok((answer, timing))
-    }
-
-    /// Lets an operator look up a request ID that a tenant complains of, but doesn't add a flood to an outage.
-    fn log_failure(&self, request_id: RequestId, target: &Target, why: &dyn Display) {
-        let (since, logged) = self.failures_logged.get();
-        let (since, logged) =
-            if since.elapsed().as_secs() > 0 { (Instant::now(), 0) } else { (since, logged) };
-        self.failures_logged.set((since, logged + 1));
-        if logged < MAX_FAILURES_LOGGED_A_SECOND {
-            tracing::warn!(%request_id, tenant = %target.tenant, function = target.function, "an invoke failed: {why}");
-        }
     }
 
     async fn enqueue(
@@ -433,5 +420,16 @@ fn wants_log_tail(headers: &HeaderMap) -> Result<bool, ApiError> {
         None | Some(b"None") => Ok(false),
         Some(b"Tail") => Ok(true),
         Some(_) => Err(ApiError::malformed("logType", "be None or Tail")),
+    }
+}
+
+/// Lets an operator look up a request ID that a tenant complains of, but doesn't add a flood to an outage.
+pub(crate) fn log_failure(request_id: RequestId, target: &Target, why: &dyn Display) {
+    thread_local!(static LOGGED: Cell<(Instant, u32)> = Cell::new((Instant::now(), 0)));
+    let (since, logged) = LOGGED.get();
+    let (since, logged) = if since.elapsed().as_secs() > 0 { (Instant::now(), 0) } else { (since, logged) };
+    LOGGED.set((since, logged + 1));
+    if logged < MAX_FAILURES_LOGGED_A_SECOND {
+        tracing::warn!(%request_id, tenant = %target.tenant, function = target.function, "an invoke failed: {why}");
     }
 }

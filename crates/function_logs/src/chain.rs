@@ -43,7 +43,9 @@ impl Chain {
         let paths = std::iter::successors(tip, |path| best.get(&path.previous?));
         let mut segments: Vec<_> = paths.map(|path| path.last).collect();
         segments.reverse();
-        let floor = segments.first().map_or(listing.expired, |first| first.bounds.after.min(listing.horizon));
+        let floor = segments
+            .first()
+            .map_or(listing.expired, |first| first.bounds.after.min(listing.may_have_expired));
         Self { floor, segments, directories: listing.directories.clone() }
     }
 

@@ -125,6 +125,7 @@ async fn merge(holder: &Holder, inputs: Vec<Segment>, damaged: &mut HashSet<Posi
     match merged.await {
         Ok(merged) => holder.commit(merged, true).await,
         Err((error, culprits)) => {
+            bucket::damage::report(&error);
             damaged.extend(culprits);
             Err(error)
         }

@@ -160,6 +160,7 @@ async fn load_ledger(storage: &Arc<Storage>, chain: &Chain) -> Result<Ledger> {
             Ok(part) => parts.push(part),
             Err(error) => {
                 report_failure("store_logs", "bucket", &error);
+                bucket::damage::report(&error);
                 is_whole = false;
             }
         }

@@ -40,8 +40,20 @@ pub trait Collector: Send + 'static {
 
 /// A read would lack lines. The message is for the tenant.
 #[derive(Debug, thiserror::Error)]
-#[error("Part of the log is missing from the bucket, perhaps for now. Retry later, or read from {}", log_time(*.0))]
-pub struct Gap(u64);
+pub enum Gap {
+    #[error("Part of the log is missing from the bucket, perhaps for now. Retry later, or read from {}", log_time(*.0))]
+    Missing(u64),
+    #[error("Part of the log is missing or damaged, perhaps for now. Retry later, or read from {}", log_time(*.0))]
+    Unreadable(u64),
+}
+
+/// Tells the operator which object is damaged, and the tenant which reads don't need it.
+fn explain(error: anyhow::Error, segment: Segment) -> anyhow::Error {
+    match bucket::damage::report(&error) {
+        true => error.context(Gap::Unreadable(segment.bounds.times.last_ms.saturating_add(1))),
+        false => error,
+    }
+}
 
 /// The segments that may have lines for a read of what arrived after `since`, oldest first.
 pub fn candidates(chain: &Chain, filter: &Filter, since: Position) -> Result<Vec<Segment>, Gap> {
@@ -49,7 +61,7 @@ pub fn candidates(chain: &Chain, filter: &Filter, since: Position) -> Result<Vec
     let whole_from_ms =
         chain.gaps().last().filter(|end| *end > since).map(|end| end.unix_ms() + 2 * MAX_CLOCK_SKEW_MS);
     if let Some(whole_from_ms) = whole_from_ms.filter(|ms| filter.times.first_ms < *ms) {
-        return Err(Gap(whole_from_ms));
+        return Err(Gap::Missing(whole_from_ms));
     }
     Ok(chain
         .since(since)
@@ -106,7 +118,7 @@ impl<C: Collector> Scan<C> {
         // A task of its own, since this future is not polled while the steps before it are read. It could otherwise
         // hold a whole index, or a turn to scan that those steps or other reads wait for.
         let plan = async move { anyhow::Ok(self.steps(segment, &*self.storage.index(segment).await?)) };
-        AbortOnDropHandle::new(tokio::spawn(plan)).await?
+        AbortOnDropHandle::new(tokio::spawn(plan)).await?.map_err(|error| explain(error, segment))
     }
 
     fn steps(&self, segment: Segment, index: &Index) -> Vec<Step> {
@@ -133,7 +145,7 @@ impl<C: Collector> Scan<C> {
             let mut wanted = blocks.iter().filter(|(_, bounds)| self.wants(*bounds));
             wanted.try_for_each(|(block, _)| self.collect(&fetched.open(seal, block)?))
         });
-        scan.await
+        scan.await.map_err(|error| explain(error, segment))
     }
 
     fn collect(&self, block: &[u8]) -> Result<()> {

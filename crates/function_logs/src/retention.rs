@@ -1,6 +1,8 @@
 //! Deletes segments that are past their retention. Any node may, with no claim and no write first, so a full bucket empties.
 
+use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -25,10 +27,26 @@ pub async fn expire_forever(storage: Arc<Storage>) {
         for shard in Shard::all() {
             if let Err(error) = expire(&storage, shard).await {
                 report_failure("expire_logs", "bucket", &error);
-                break;
             }
         }
         tokio::time::sleep(EXPIRY_INTERVAL).await;
+    }
+}
+
+/// Keeps the horizon on this node's disk too, since a full bucket takes deletions and refuses their marker.
+pub fn remember_horizon(storage: Arc<Storage>, file: PathBuf) -> impl Future<Output = ()> {
+    let saved = std::fs::read_to_string(&file).ok().and_then(|text| text.parse().ok());
+    storage
+        .past_horizon
+        .store(saved.filter(|it| Position(*it).unix_ms() <= wire::unix_ms()).unwrap_or(0), Relaxed);
+    async move {
+        loop {
+            tokio::time::sleep(SWEEP_INTERVAL / 2).await;
+            let horizon = storage.horizon();
+            if storage.past_horizon.fetch_max(horizon.0, Relaxed) < horizon.0 {
+                _ = tokio::fs::write(&file, horizon.to_string()).await;
+            }
+        }
     }
 }
 

@@ -7,6 +7,7 @@ use std::cell::RefCell;
 use std::ops::Range;
 
 use anyhow::{Context, Result};
+use bucket::Damage;
 use bytes::Bytes;
 use catalog::seal::Seal;
 use model::LogId;
@@ -163,7 +164,7 @@ impl Fetched {
             let size = zstd::zstd_safe::get_frame_content_size(&compressed).ok().flatten();
             anyhow::Ok(zstd::bulk::decompress(&compressed, size.context("it has no size")? as usize)?)
         };
-        open().with_context(|| format!("{} is damaged", self.segment.key()))
+        open().with_context(|| Damage::Corrupt(self.segment.key()))
     }
 
     pub fn decode<T: DeserializeOwned>(&self, seal: &Seal, part: &Range<u64>) -> Result<T> {

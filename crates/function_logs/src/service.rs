@@ -36,6 +36,7 @@ const REQUEST_BYTES: usize = 1 << 10;
 /// Enough for a new cluster to find that it has nothing to migrate.
 const MIGRATION_WAIT: Duration = Duration::from_secs(5);
 const HEADS_FILE: &str = "log-heads";
+const HORIZON_FILE: &str = "log-horizon";
 const WITNESS_FILE: &str = "log-workers";
 
 #[derive(Clone)]
@@ -80,6 +81,7 @@ impl LogService {
         runtime.spawn(keep_announcing(node.clone(), mirror, LastLeases::new(&config.topology, ask_owners)));
         let (migrated, is_migrated) = watch::channel(false);
         runtime.spawn(migration::run(Servers::connect(config)?, node.clone(), migrated));
+        runtime.spawn(retention::remember_horizon(storage.clone(), config.data_dir.join(HORIZON_FILE)));
         runtime.spawn(retention::expire_forever(storage.clone()));
         let name = config.node.name.clone();
         runtime.spawn(async move {

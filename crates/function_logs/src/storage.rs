@@ -2,10 +2,11 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use bucket::Bucket;
+use bucket::{Bucket, Damage};
 use bytes::Bytes;
 use catalog::seal::Seal;
 use model::{LogId, Settings};
@@ -34,6 +35,8 @@ pub struct Storage {
     pub heads: Heads,
     pub is_tenants: IsTenants,
     pub retention: Duration,
+    /// The highest that this node has had, under any retention.
+    pub past_horizon: AtomicU64,
     pub bytes_per_day: u64,
     /// While it is set, requests are turned away at once, so that they go to a node that reaches the bucket.
     pub is_cut_off: watch::Sender<bool>,
@@ -54,6 +57,8 @@ pub struct Listing {
     pub horizon: Position,
     /// Where the last such segment ended.
     pub expired: Position,
+    /// A chain that begins here or earlier has lost nothing. A shorter retention may have ended more than a marker says.
+    pub may_have_expired: Position,
 }
 
 impl Storage {
@@ -73,6 +78,7 @@ impl Storage {
             is_tenants,
             retention: Duration::from_hours(settings.log_retention_hours.into()),
             bytes_per_day: settings.log_mb_per_day.saturating_mul(1 << 20),
+            past_horizon: AtomicU64::default(),
             is_cut_off: watch::Sender::new(false),
             merges: Semaphore::new(MERGES_AT_ONCE),
             adoptions: Semaphore::new(MERGES_AT_ONCE),
@@ -103,6 +109,7 @@ impl Storage {
             segments,
             directories: names.iter().filter_map(|name| Directory::parse(shard, name)).collect(),
             horizon,
+            may_have_expired: horizon.max(Position(self.past_horizon.load(Relaxed))),
             expired: expired.iter().map(|it| it.bounds.last).fold(deleted, Ord::max),
         })
     }
@@ -143,7 +150,7 @@ impl Storage {
 
     pub async fn fetch(&self, segment: Segment, range: Range<u64>) -> Result<Fetched> {
         let (key, offset) = (segment.key(), range.start);
-        let bytes = self.bucket.get_range(&key, range).await?.with_context(|| format!("{key} is missing"))?;
+        let bytes = self.bucket.get_range(&key, range).await?.context(Damage::Missing(key))?;
         Ok(Fetched { segment, offset, bytes })
     }
 

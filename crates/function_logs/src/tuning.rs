@@ -68,6 +68,8 @@ pub const WAL_IDLE_INTERVAL: Duration = Duration::from_secs(1);
 pub const RECEIPTS_SAVE_INTERVAL: Duration = Duration::from_secs(2);
 /// The log has at least the lines of this long. If the worker dies, the functions that printed them are told.
 pub const WAL_ROTATION_INTERVAL: Duration = Duration::from_secs(3);
+/// A worker that stops on a full disk can save this much.
+pub const WAL_RESERVE_BYTES: usize = 4 << 20;
 pub const WAL_COMPACTION_BYTES: u64 = 64 << 20;
 
 /// A function's first sandbox on a worker waits no longer, from the beginning of its start, for a control node to hear of it.

@@ -103,6 +103,7 @@ impl Relay {
         let answer = Ok(Answer { version: Default::default(), outcome: outcome.clone() });
         let sent_after: Duration = self.sent - self.sender.arrived;
         owners.tallies.borrow_mut().count(&self.sender.target, || Tally::of(&answer, sent_after));
+        usage::count_result(&self.sender.target, &answer);
         let parts = self.sender.parts.clone();
         drop(self);
         // A failure may cut the client's connection, so what came before it is given time to leave.

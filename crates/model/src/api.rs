@@ -62,6 +62,9 @@ pub struct BucketStatus {
     pub error: Option<String>,
     /// Zips and images that are in use, and that the last listing lacked.
     pub missing_code: usize,
+    /// The keys of objects of logs or history that were found damaged or missing in the last hour.
+    #[serde(default)]
+    pub damaged: std::collections::BTreeSet<String>,
     /// How many items each unfinished migration has left.
     pub migrating: std::collections::BTreeMap<String, u64>,
 }

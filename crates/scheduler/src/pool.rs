@@ -186,7 +186,11 @@ impl SandboxPool {
     }
 
     fn compiled_zips(&self) -> usize {
-        self.version.compiled.iter().filter(|it| it.zip.is_some()).count()
+        self.version
+            .compiled
+            .iter()
+            .filter(|it| it.zip.is_some() && it.runtime == self.version.runtime)
+            .count()
     }
 
     pub fn is_unused(&self) -> bool {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
-use bucket::Bucket;
+use bucket::{Bucket, Damage};
 use catalog::seal::Seal;
 use futures::{StreamExt, TryStreamExt, stream};
 use model::NodeConfig;
@@ -34,29 +34,38 @@ impl HistoryBackup {
         Ok(Self { store, folder: folder.into() })
     }
 
-    /// Copies the tables that the folder lacks, and returns the manifests.
+    #[cfg(test)]
     pub async fn save(&self) -> Result<Vec<u8>> {
-        let mut manifests = Vec::new();
+        Ok(self.save_what_is_sound().await?.0)
+    }
+
+    /// Copies the tables that the folder lacks. Returns the manifests, and the keys of the objects that were left out because
+    /// they are damaged or lost. A restored cluster warns of their minutes.
+    pub async fn save_what_is_sound(&self) -> Result<(Vec<u8>, Vec<String>)> {
+        let (mut manifests, mut all_left_out) = (Vec::new(), Vec::new());
         for shard in Shard::all() {
             // Compaction may delete a table before it has been copied.
             let mut saved = self.save_shard(shard).await;
             for _ in 1..READ_ATTEMPTS {
-                if saved.is_err() {
+                if !saved.as_ref().is_ok_and(|(_, left_out)| left_out.is_empty()) {
                     saved = self.save_shard(shard).await;
                 }
             }
-            manifests.push(StoredManifest::V1(saved?));
+            let (manifest, left_out) = saved?;
+            manifests.push(StoredManifest::V1(manifest));
+            all_left_out.extend(left_out);
         }
-        Ok(encode(&manifests))
+        Ok((encode(&manifests), all_left_out))
     }
 
     /// Intake is made into tables, so that a restore takes effect with one write.
-    async fn save_shard(&self, shard: Shard) -> Result<Manifest> {
-        let (store, snapshot) = (&self.store, self.store.snapshot(shard).await?);
+    async fn save_shard(&self, shard: Shard) -> Result<(Manifest, Vec<String>)> {
+        let (store, snapshot, mut left_out) = (&self.store, self.store.snapshot(shard).await?, Vec::new());
         let mut manifest = Manifest { absorbed: Default::default(), ..snapshot.manifest.clone() };
-        for intake in Vec::from_iter(snapshot.unabsorbed()).chunks(INTAKE_PER_ROUND) {
-            let fetches = stream::iter(intake).map(|table| store.fetch_whole(shard, Folder::Intake, *table));
-            let (intake, now) = (fetches.buffered(FETCHES_AT_ONCE).try_collect().await?, (store.clock)());
+        for tables in Vec::from_iter(snapshot.unabsorbed()).chunks(INTAKE_PER_ROUND) {
+            let (intake, now) = (store.fetch_intake(shard, tables.to_vec()).await?, (store.clock)());
+            let corrupt = tables.iter().filter(|table| intake.iter().all(|it| it.table != **table));
+            left_out.extend(corrupt.map(|table| Folder::Intake.key(shard, table.name())));
             let (ledger, hours) = split_by_hour(&store.seal, snapshot.epoch, intake, manifest.ledger, now)?;
             manifest.ledger = ledger;
             for (hour, whole) in hours {
@@ -72,9 +81,20 @@ impl HistoryBackup {
             // A file that is older than the oldest backup is then needed by none.
             Ok(File::open(self.path_of(*table))?.set_modified(SystemTime::now())?)
         };
-        let copies = stream::iter(manifest.entries.iter().rev()).map(keep);
-        copies.buffer_unordered(FETCHES_AT_ONCE).try_collect::<()>().await?;
-        Ok(manifest)
+        let unless_kept = async |entry: &Entry| match keep(entry).await {
+            // Compaction deletes no table that the newest manifest names.
+            Err(error)
+                if error.is::<Damage>() && store.snapshot(shard).await?.manifest.entries.contains(entry) =>
+            {
+                Ok(vec![entry.table])
+            }
+            kept => kept.map(|()| Vec::new()),
+        };
+        let copies = stream::iter(manifest.entries.iter().rev()).map(unless_kept);
+        let lost = copies.buffer_unordered(FETCHES_AT_ONCE).try_concat().await?;
+        manifest.entries.retain(|entry| !lost.contains(&entry.table));
+        left_out.extend(lost.iter().map(|table| Folder::Tables.key(shard, table.name())));
+        Ok((manifest, left_out))
     }
 
     /// Fails if [`restore`](Self::restore) would lack a table.

@@ -16,7 +16,7 @@ use tokio::time::sleep;
 
 use crate::manifest::{Entry, Ledger, Manifest};
 use crate::row::{self, Resolution, Row, Shard};
-use crate::store::{Folder, Snapshot, Store};
+use crate::store::{Folder, Snapshot, Store, report_if_corrupt};
 use crate::table::{Cursor, Table, WholeTable, Writer};
 use crate::tuning::{COMPACTION_INTERVAL, FETCHES_AT_ONCE, INTAKE_PER_ROUND, SHARDS, SMALL_TABLE_BYTES};
 
@@ -46,6 +46,7 @@ pub async fn keep_compacting(store: Arc<Store>, place: usize, nodes: usize) {
             anyhow::Ok(())
         };
         if let Err(error) = tend.await {
+            report_if_corrupt(&error);
             wire::report_failure("compact_usage", "bucket", &error);
         }
     }
@@ -103,8 +104,12 @@ impl Round {
             self.store.put_manifest(shard, epoch, Manifest { origin: epoch, ..Manifest::default() }).await?;
             return Ok(true);
         }
-        let taken: Vec<_> = self.parent.unabsorbed().take(INTAKE_PER_ROUND).collect();
-        let mut ledger = self.absorb(&taken).await?;
+        let mut waiting = Vec::from_iter(self.parent.unabsorbed());
+        waiting.sort_by_key(|table| self.store.is_corrupt(*table));
+        waiting.truncate(INTAKE_PER_ROUND);
+        let inputs = self.store.fetch_intake(shard, waiting).await?;
+        let taken = Vec::from_iter(inputs.iter().map(|input| input.table));
+        let mut ledger = self.absorb(inputs).await?;
         ledger.expire(now);
         let due = self.entries.iter().filter(|entry| entry.is_due_for_rollup(now));
         for hour in BTreeSet::from_iter(due.map(|entry| entry.window.start)) {
@@ -125,8 +130,7 @@ impl Round {
         Ok(taken.len() == INTAKE_PER_ROUND)
     }
 
-    async fn absorb(&mut self, intake: &[Table]) -> Result<Ledger> {
-        let inputs = self.fetch(Folder::Intake, intake.to_vec()).await?;
+    async fn absorb(&mut self, inputs: Vec<WholeTable>) -> Result<Ledger> {
         let (ledger, epoch, now) = (self.parent.manifest.ledger.clone(), self.epoch, self.now);
         let (ledger, hours) =
             self.store.compute(move |seal| split_by_hour(seal, epoch, inputs, ledger, now)).await?;
@@ -153,7 +157,7 @@ impl Round {
         if unsettled.is_empty() {
             return Ok(());
         }
-        let (inputs, epoch) = (self.fetch(Folder::Tables, unsettled.clone()).await?, self.epoch);
+        let (inputs, epoch) = (self.fetch(unsettled.clone()).await?, self.epoch);
         let outputs = self.store.compute(move |seal| {
             let mut writers = ALL.map(|_| Writer::new(seal, epoch, Vec::new()));
             for_each_tenant(
@@ -184,7 +188,7 @@ impl Round {
         let is_wanted =
             |it: &&Entry| (it.resolution, &it.window, it.is_settled) == (resolution, window, is_settled);
         let tables = self.entries.iter().filter(is_wanted).map(|entry| entry.table);
-        tables.filter(|table| self.listed.contains(table)).collect()
+        tables.filter(|table| self.listed.contains(table) && !self.store.is_corrupt(*table)).collect()
     }
 
     /// Stores one table with the rows of `older` and `fresh`.
@@ -197,7 +201,7 @@ impl Round {
         mut fresh: WholeTable,
     ) -> Result<()> {
         if !older.is_empty() {
-            let (mut inputs, epoch) = (self.fetch(Folder::Tables, older.clone()).await?, self.epoch);
+            let (mut inputs, epoch) = (self.fetch(older.clone()).await?, self.epoch);
             inputs.push(fresh);
             let merged = self.store.compute(move |seal| {
                 let mut writer = Writer::new(seal, epoch, Vec::new());
@@ -216,8 +220,9 @@ impl Round {
         Ok(())
     }
 
-    async fn fetch(&self, folder: Folder, tables: Vec<Table>) -> Result<Vec<WholeTable>> {
-        let fetches = stream::iter(tables).map(|table| self.store.fetch_whole(self.shard, folder, table));
+    async fn fetch(&self, tables: Vec<Table>) -> Result<Vec<WholeTable>> {
+        let fetches =
+            stream::iter(tables).map(|table| self.store.fetch_whole(self.shard, Folder::Tables, table));
         fetches.buffered(FETCHES_AT_ONCE).try_collect().await
     }
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use model::TenantId;
 use smol_str::SmolStr;
@@ -14,7 +14,7 @@ use crate::counts::Counts;
 use crate::manifest::{Entry, Ledger};
 use crate::row::{self, Resolution, Row, Samples, Series, Shard};
 use crate::slice::Slice;
-use crate::store::{Folder, Store};
+use crate::store::{Folder, Store, report_if_corrupt};
 use crate::summary::{Query, Summaries};
 use crate::table::{Index, Table};
 use crate::tuning::{BLOCKS_PER_SLICE, FETCHES_AT_ONCE, MAX_READ_BYTES, READ_ATTEMPTS};
@@ -199,13 +199,23 @@ impl Store {
     ) -> Result<(Ledger, Vec<(Vec<Entry>, Vec<Row>)>)> {
         let mut snapshot = self.snapshot(selection.shard).await?;
         let (mut windows, mut bytes) = (BTreeMap::<(Resolution, u64), (Vec<Entry>, Vec<Row>)>::new(), 0);
-        for tables in Vec::from_iter(snapshot.unabsorbed()).chunks(FETCHES_AT_ONCE) {
+        let intake = Vec::from_iter(snapshot.unabsorbed().filter(|table| !self.is_corrupt(*table)));
+        for tables in intake.chunks(FETCHES_AT_ONCE) {
             let opening =
                 Vec::from_iter(tables.iter().map(|it| self.open(selection, Folder::Intake, *it, None)));
-            for table in try_join_all(opening).await? {
+            for table in join_all(opening).await {
+                let read = async {
+                    let table = table?;
+                    anyhow::Ok((self.read(selection, &table, &Slice::ALL, &mut bytes).await?, table))
+                };
+                let (rows, table) = match read.await {
+                    // It is left out whole, with its postings, so reconciliation shows that counts are missing.
+                    Err(error) if report_if_corrupt(&error) => continue,
+                    read => read?,
+                };
                 let ledger = &mut snapshot.manifest.ledger;
                 let are_new = Vec::from_iter(table.index.batches.iter().map(|id| ledger.insert(*id, 0)));
-                for (batch, row) in self.read(selection, &table, &Slice::ALL, &mut bytes).await? {
+                for (batch, row) in rows {
                     let window = (Resolution::Minute, Resolution::Minute.window(row.time).start);
                     windows
                         .entry(window)
@@ -269,7 +279,7 @@ impl Store {
         table: Table,
         resolution: Option<Resolution>,
     ) -> Result<OpenTable> {
-        let reading = || format!("reading {}", folder.key(selection.shard, table.name()));
+        let reading = || self.note_corrupt(selection.shard, folder, table);
         let packed = self.fetch_part(selection.shard, folder, table, table.index_range()).await?;
         let mut index = table.cipher(&self.seal).index(table, &packed).with_context(reading)?;
         if let Some(tenant) = selection.tenant {
@@ -313,7 +323,7 @@ impl Store {
             };
             let _turn = self.decodes.acquire().await?;
             let decoded = self.compute(decode).await;
-            let decoded = decoded.with_context(|| format!("reading {}", folder.key(shard, table.name())))?;
+            let decoded = decoded.with_context(|| self.note_corrupt(shard, folder, table))?;
             *bytes += decoded.iter().map(|(_, row)| row.memory_bytes()).sum::<usize>();
             // An operator's read of all usage must not fail for one tenant's rows.
             selection.tenant.map_or(Ok(()), |_| check_size(*bytes))?;
@@ -331,7 +341,7 @@ async fn with_retries<T, F: Future<Output = Result<T>>>(mut read: impl FnMut() -
             outcome => return outcome,
         }
     }
-    read().await
+    read().await.inspect_err(|error| _ = bucket::damage::report(error))
 }
 
 fn rolled_up_as(entry: &Entry) -> Option<Resolution> {

@@ -98,8 +98,10 @@ async fn report(outbox: Outbox, mut uplink: Uplink, stopping: oneshot::Receiver<
     outbox.borrow_mut().save();
     _ = timeout(STOP_TIMEOUT, uplink.send_all(&outbox, || outbox.borrow().unsent.rows() > 0)).await;
     let mut outbox = outbox.into_inner();
-    outbox.save();
-    if outbox.unsent.rows() > 0 {
+    let is_saved = outbox.save() || spool::use_reserve(&outbox.path).is_ok() && outbox.save();
+    if !is_saved {
+        tracing::error!("the disk is full or failing, so counts of usage that were not sent are lost");
+    } else if outbox.unsent.rows() > 0 {
         tracing::warn!("some counts of usage are not stored yet; start this node again to send them");
     }
 }
@@ -121,6 +123,7 @@ struct Outbox {
 impl Outbox {
     fn open(path: PathBuf) -> Self {
         let unsent = Unsent::read(&path).inspect_err(|error| report_failure("store_usage", "disk", error));
+        _ = spool::reserve_room(&path).inspect_err(|error| report_failure("store_usage", "disk", error));
         let (unsent, is_on_disk) = (unsent.unwrap_or_default(), path.exists());
         Self {
             unsent,
@@ -164,6 +167,9 @@ impl Outbox {
     }
 
     fn save(&mut self) -> bool {
+        if wire::cluster_version() >= BACKLOG_SINCE {
+            self.unsent.number_pending();
+        }
         let saved = self.unsent.write(&self.path);
         self.is_on_disk = saved.is_err() || !self.unsent.is_empty();
         saved.inspect_err(|error| report_failure("store_usage", "disk", error)).is_ok()

@@ -1,6 +1,6 @@
 //! The counts that a node has not had confirmed, and the file in which they wait out an outage or a stop.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::OpenOptionsExt;
@@ -15,7 +15,7 @@ use crate::reconciliation::{Posting, is_posting};
 use crate::recorder::Counted;
 use crate::row::{Resolution, Row, Series, Shard};
 use crate::table::encode;
-use crate::tuning::{MAX_PENDING_ROWS, SHARDS, SHIPMENT_ROWS};
+use crate::tuning::{MAX_PENDING_ROWS, SHARDS, SHIPMENT_ROWS, SPOOL_RESERVE_BYTES};
 
 /// Its encoding is a stored format.
 #[derive(Default, Serialize, Deserialize)]
@@ -23,6 +23,18 @@ pub struct Unsent {
     /// Its batches have their IDs, so it counts once however often it is sent.
     pub shipment: Shipment,
     pending: BTreeMap<(Series, u64), Counted>,
+    #[serde(skip)]
+    backlog: Backlog,
+}
+
+/// Gives the rows in a file their batch IDs, so that they count once even if an old copy of the file comes back. It follows
+/// [`Unsent`] there, except in files of releases up to 0.3.
+#[derive(Default, Serialize, Deserialize)]
+struct Backlog {
+    /// The source of the batches that the pending rows will be in. Rows may be added until those are made: an earlier copy of
+    /// the file then makes some of the same IDs, and no others.
+    pending_source: Option<u64>,
+    shipments: VecDeque<Shipment>,
 }
 
 /// Gives out this life's batch IDs.
@@ -40,6 +52,14 @@ impl Numbering {
         Self { source: rand::random(), serials: [0; SHARDS], open_debit: None, makes_postings: false }
     }
 
+    fn ship(&mut self, rows: Vec<Counted>) -> Shipment {
+        let batch = |(shard, rows): (Shard, _)| {
+            self.serials[shard.index()] += 1;
+            Batch { shard, id: BatchId { source: self.source, serial: self.serials[shard.index()] }, rows }
+        };
+        Shipment(by_shard(rows).into_iter().map(batch).collect())
+    }
+
     fn replace_debit(&mut self, next: Option<Posting>) -> impl Iterator<Item = Row> + use<> {
         self.makes_postings |= next.is_some();
         let debit = next.as_ref().map(|it| it.debit(Shard::BOOKS));
@@ -49,12 +69,13 @@ impl Numbering {
 
 impl Unsent {
     pub fn is_empty(&self) -> bool {
-        self.shipment.0.is_empty() && self.pending.is_empty()
+        self.shipment.0.is_empty() && self.pending.is_empty() && self.backlog.shipments.is_empty()
     }
 
     /// Without postings.
     pub fn rows(&self) -> usize {
-        let all = self.pending.values().chain(self.shipment.0.iter().flat_map(|batch| &batch.rows));
+        let batches = self.backlog.shipments.iter().chain([&self.shipment]).flat_map(|shipment| &shipment.0);
+        let all = self.pending.values().chain(batches.flat_map(|batch| &batch.rows));
         all.filter(|(row, _)| !is_posting(&row.series)).count()
     }
 
@@ -74,31 +95,44 @@ impl Unsent {
 
     /// Makes the next shipment, once the last is confirmed. Returns whether it made one.
     pub fn seal(&mut self, numbering: &mut Numbering, now: u64) -> bool {
-        if !self.shipment.0.is_empty() || self.pending.is_empty() {
+        if !self.shipment.0.is_empty() || self.is_empty() {
             return false;
+        }
+        self.seal_numbered(now);
+        if let Some(next) = self.backlog.shipments.pop_front() {
+            self.shipment = next;
+            return true;
         }
         let pending = std::iter::from_fn(|| self.pending.pop_first()).map(|(_, counted)| counted);
         let mut rows = Vec::from_iter(pending.take(SHIPMENT_ROWS - 2 * SHARDS));
         if numbering.makes_postings {
-            let shards = BTreeSet::from_iter(rows.iter().map(|(row, _)| Shard::of(row.series.tenant)));
-            for &shard in shards.range(..Shard::BOOKS) {
-                let posting = Posting::for_batch(shard, now);
-                rows.extend([(posting.debit(shard), None), (posting.credit(), None)]);
-            }
+            add_postings(&mut rows, now);
             let next = numbering.open_debit.is_some().then(|| Posting::for_node(now));
             rows.extend(numbering.replace_debit(next).map(|row| (row, None)));
         }
-        let (mut shards, Numbering { source, serials, .. }) =
-            (BTreeMap::<Shard, Vec<Counted>>::new(), numbering);
-        for counted in rows {
-            shards.entry(Shard::of(counted.0.series.tenant)).or_default().push(counted);
+        self.shipment = numbering.ship(rows);
+        true
+    }
+
+    /// Fixes the batch IDs of the pending counts. Call this before they are written.
+    pub fn number_pending(&mut self) {
+        if self.pending.keys().any(|(series, _)| !is_posting(series)) {
+            self.backlog.pending_source.get_or_insert_with(rand::random);
         }
-        for (shard, rows) in shards {
-            serials[shard.index()] += 1;
-            let id = BatchId { source: *source, serial: serials[shard.index()] };
-            self.shipment.0.push(Batch { shard, id, rows });
+    }
+
+    /// Each shard's rows are cut into batches by themselves, so that more rows never make fewer batches.
+    fn seal_numbered(&mut self, now: u64) {
+        let Some(source) = self.backlog.pending_source.take() else { return };
+        let mut numbering = Numbering { source, ..Numbering::random() };
+        let shards = by_shard(std::mem::take(&mut self.pending).into_values());
+        let mut shards = Vec::from_iter(shards.into_values().map(Vec::into_iter));
+        while shards.iter().any(|rows| rows.len() > 0) {
+            let mut rows =
+                Vec::from_iter(shards.iter_mut().flat_map(|rows| rows.take(SHIPMENT_ROWS / SHARDS - 2)));
+            add_postings(&mut rows, now);
+            self.backlog.shipments.push_back(numbering.ship(rows));
         }
-        !self.shipment.0.is_empty()
     }
 
     /// A whole draft is newer than the file: its writer was killed while it waited for the disk.
@@ -106,7 +140,11 @@ impl Unsent {
         if Self::read_file(&draft_of(path)).is_ok_and(|draft| !draft.is_empty()) {
             fs::rename(draft_of(path), path)?;
         }
-        Self::read_file(path)
+        let mut unsent = Self::read_file(path)?;
+        // They may have been sent since the file was written, so no row may join them.
+        let last_minute = unsent.pending.keys().map(|(_, minute)| *minute).max();
+        unsent.seal_numbered(last_minute.unwrap_or(0));
+        Ok(unsent)
     }
 
     fn read_file(path: &Path) -> Result<Self> {
@@ -116,7 +154,8 @@ impl Unsent {
         };
         let (sum, encoded) = contents.split_first_chunk().context("the unsent counts are cut short")?;
         ensure!(crc32c::crc32c(encoded).to_le_bytes() == *sum, "the unsent counts are damaged");
-        Ok(postcard::from_bytes(encoded)?)
+        let (unsent, rest) = postcard::take_from_bytes(encoded)?;
+        Ok(if rest.is_empty() { unsent } else { Self { backlog: postcard::from_bytes(rest)?, ..unsent } })
     }
 
     /// If nothing is unsent, it leaves no file.
@@ -124,14 +163,47 @@ impl Unsent {
         if self.is_empty() {
             return remove(path);
         }
-        let (draft, encoded) = (draft_of(path), encode(self));
-        let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
-        file.write_all(&crc32c::crc32c(&encoded).to_le_bytes())?;
-        file.write_all(&encoded)?;
+        let (draft, encoded) = (draft_of(path), encode(&(self, &self.backlog)));
+        let mut file = File::options().write(true).create(true).truncate(false).mode(0o600).open(&draft)?;
+        let contents = [&crc32c::crc32c(&encoded).to_le_bytes(), &encoded[..]].concat();
+        file.write_all(&contents)?;
+        file.set_len(contents.len() as u64)?;
         file.sync_all()?;
         fs::rename(draft, path)?;
         sync_folder(path)
     }
+}
+
+fn add_postings(rows: &mut Vec<Counted>, now: u64) {
+    let shards = BTreeSet::from_iter(rows.iter().map(|(row, _)| Shard::of(row.series.tenant)));
+    for &shard in shards.range(..Shard::BOOKS) {
+        let posting = Posting::for_batch(shard, now);
+        rows.extend([(posting.debit(shard), None), (posting.credit(), None)]);
+    }
+}
+
+fn by_shard(rows: impl IntoIterator<Item = Counted>) -> BTreeMap<Shard, Vec<Counted>> {
+    let mut shards = BTreeMap::<_, Vec<_>>::new();
+    for counted in rows {
+        shards.entry(Shard::of(counted.0.series.tenant)).or_default().push(counted);
+    }
+    shards
+}
+
+/// Takes room on the disk for the last write, in case it is full by then.
+pub fn reserve_room(path: &Path) -> Result<()> {
+    let mut file =
+        File::options().write(true).create(true).truncate(false).mode(0o600).open(reserve_of(path))?;
+    Ok(file.write_all(&vec![0; SPOOL_RESERVE_BYTES])?)
+}
+
+/// Has the next write go into that room.
+pub fn use_reserve(path: &Path) -> Result<()> {
+    Ok(fs::rename(reserve_of(path), draft_of(path))?)
+}
+
+fn reserve_of(path: &Path) -> PathBuf {
+    path.with_file_name("reserve-for-counts")
 }
 
 fn draft_of(path: &Path) -> PathBuf {

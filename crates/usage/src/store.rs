@@ -1,14 +1,16 @@
 //! A shard's objects in the bucket, beneath `usage/SHARD/`.
 
 use std::collections::BTreeSet;
+use std::future::ready;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
-use bucket::Bucket;
+use bucket::{Bucket, Damage};
 use bytes::Bytes;
 use catalog::seal::Seal;
+use futures::{StreamExt, TryStreamExt, stream};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tokio::sync::Semaphore;
@@ -16,7 +18,9 @@ use tokio::sync::Semaphore;
 use crate::manifest::{Manifest, StoredManifest};
 use crate::row::Shard;
 use crate::table::{Cipher, Table, WholeTable, encode};
-use crate::tuning::{CACHE_BYTES, DECODES_AT_ONCE, READS_AT_ONCE, SHARDS, SMALL_TABLE_BYTES};
+use crate::tuning::{
+    CACHE_BYTES, DECODES_AT_ONCE, FETCHES_AT_ONCE, READS_AT_ONCE, SHARDS, SMALL_TABLE_BYTES,
+};
 
 /// The cluster's time of day in Unix seconds, which no single machine's clock decides.
 pub type Clock = Box<dyn Fn() -> u64 + Send + Sync>;
@@ -28,8 +32,10 @@ pub struct Store {
     pub reads: Semaphore,
     pub decodes: Semaphore,
     cache: Cache<(String, Range<u64>), Bytes, ByLength>,
-    /// The newest manifest that this node has seen of each shard, in case the bucket hides it.
-    newest: [AtomicU64; SHARDS],
+    corrupt: Mutex<BTreeSet<Table>>,
+    /// The manifest before the newest that this node has seen of each shard. A round spares all that its parent needs, so that
+    /// one can stand in for a lost one. An older one may have come back with an old disk.
+    oldest_whole: [AtomicU64; SHARDS],
 }
 
 #[derive(Clone, Copy)]
@@ -81,28 +87,59 @@ impl Store {
             reads,
             decodes: Semaphore::new(DECODES_AT_ONCE),
             cache,
-            newest: Default::default(),
+            corrupt: Mutex::default(),
+            oldest_whole: Default::default(),
         })
     }
 
     /// Has every batch that was confirmed before this call. The intake is listed first: what has been deleted from it by
     /// then is in any manifest that is found afterwards.
     pub async fn snapshot(&self, shard: Shard) -> Result<Snapshot> {
-        let known = self.newest[shard.index()].load(Ordering::Relaxed);
+        let known = self.oldest_whole[shard.index()].load(Ordering::Relaxed);
         let intake = self.tables(shard, Folder::Intake).await?;
-        let epoch = self.epochs(shard, Folder::Manifests).await?.pop_last().unwrap_or(0);
-        let is_hidden = epoch < known || epoch == 0 && !self.tables(shard, Folder::Tables).await?.is_empty();
-        ensure!(!is_hidden, "the newest object in {} is missing", Folder::Manifests.of(shard));
-        if epoch == 0 {
-            return Ok(Snapshot { epoch, manifest: Manifest::default(), intake });
+        let mut epochs = self.epochs(shard, Folder::Manifests).await?;
+        let (newest, previous) =
+            (epochs.pop_last().unwrap_or(0), epochs.pop_last().filter(|it| *it >= known));
+        let is_hidden =
+            newest < known || newest == 0 && !self.tables(shard, Folder::Tables).await?.is_empty();
+        ensure!(!is_hidden, Damage::Missing(Folder::Manifests.of(shard)));
+        if newest == 0 {
+            return Ok(Snapshot { epoch: 0, manifest: Manifest::default(), intake });
         }
-        let key = Folder::Manifests.key(shard, epoch);
-        let fetch = async { self.bucket.get(&key).await?.with_context(|| format!("{key} is missing")) };
-        let packed = self.cached(&key, 0..0, fetch).await?;
-        let StoredManifest::V1(manifest) =
-            Cipher::new(&self.seal, &key).unpack(0, &packed).with_context(|| format!("reading {key}"))?;
-        self.newest[shard.index()].fetch_max(epoch, Ordering::Relaxed);
+        let (epoch, manifest) = match (self.manifest(shard, newest).await, previous) {
+            (Err(error), Some(previous)) if report_if_corrupt(&error) => {
+                (previous, self.manifest(shard, previous).await?)
+            }
+            (manifest, _) => (newest, manifest?),
+        };
+        self.oldest_whole[shard.index()].fetch_max(previous.unwrap_or(epoch), Ordering::Relaxed);
         Ok(Snapshot { epoch, manifest, intake })
+    }
+
+    async fn manifest(&self, shard: Shard, epoch: u64) -> Result<Manifest> {
+        let key = Folder::Manifests.key(shard, epoch);
+        let unpack = |packed: &[u8]| {
+            Cipher::new(&self.seal, &key).unpack(0, packed).context(Damage::Corrupt(key.clone()))
+        };
+        let fetch = async {
+            let packed = self.bucket.get(&key).await?.context(Damage::Missing(key.clone()))?;
+            unpack(&packed).map(|_| packed)
+        };
+        let StoredManifest::V1(manifest) = unpack(&self.cached(&key, 0..0, fetch).await?)?;
+        Ok(manifest)
+    }
+
+    /// Whether this node has found the object corrupt. Nothing deletes it for that, so it counts if it is mended.
+    pub fn is_corrupt(&self, table: Table) -> bool {
+        self.corrupt.lock().expect("nothing panics while it is held").contains(&table)
+    }
+
+    /// Gives the error's context.
+    pub fn note_corrupt(&self, shard: Shard, folder: Folder, table: Table) -> Damage {
+        let key = folder.key(shard, table.name());
+        self.corrupt.lock().expect("nothing panics while it is held").insert(table);
+        self.cache.retain(|(cached, _), _| *cached != key);
+        Damage::Corrupt(key)
     }
 
     pub async fn put_manifest(&self, shard: Shard, epoch: u64, manifest: Manifest) -> Result<()> {
@@ -143,9 +180,27 @@ impl Store {
         Ok(named(self.bucket.put_unique(key, whole.contents.clone()).await?))
     }
 
-    pub async fn fetch_whole(&self, shard: Shard, folder: Folder, table: Table) -> Result<WholeTable> {
-        let contents = self.fetch(&folder.key(shard, table.name()), 0..table.bytes).await?;
-        Ok(WholeTable { table, contents })
+    /// Checks every part.
+    pub async fn fetch_whole(
+        self: &Arc<Self>,
+        shard: Shard,
+        folder: Folder,
+        table: Table,
+    ) -> Result<WholeTable> {
+        let whole = WholeTable { table, contents: self.fetch(shard, folder, table, 0..table.bytes).await? };
+        let checked = self.compute(move |seal| whole.check(seal).map(|()| whole)).await;
+        checked.with_context(|| self.note_corrupt(shard, folder, table))
+    }
+
+    /// Leaves out what is corrupt. Reconciliation shows that counts are missing from its minutes.
+    pub async fn fetch_intake(self: &Arc<Self>, shard: Shard, intake: Vec<Table>) -> Result<Vec<WholeTable>> {
+        let fetches = stream::iter(intake).map(|table| self.fetch_whole(shard, Folder::Intake, table));
+        let fetched: Vec<_> = fetches
+            .buffered(FETCHES_AT_ONCE)
+            .filter(|it| ready(!it.as_ref().is_err_and(report_if_corrupt)))
+            .try_collect()
+            .await?;
+        Ok(fetched)
     }
 
     /// Through the cache.
@@ -159,7 +214,7 @@ impl Store {
         let key = folder.key(shard, table.name());
         let range = if table.bytes <= SMALL_TABLE_BYTES { 0..table.bytes } else { part.clone() };
         ensure!(range.contains(&part.start) && part.end <= range.end, "{key} is damaged");
-        let bytes = self.cached(&key, range.clone(), self.fetch(&key, range.clone())).await?;
+        let bytes = self.cached(&key, range.clone(), self.fetch(shard, folder, table, range.clone())).await?;
         Ok(bytes.slice((part.start - range.start) as usize..(part.end - range.start) as usize))
     }
 
@@ -174,12 +229,13 @@ impl Store {
         self.cache.get_or_insert_async(&(key.to_owned(), range), copy).await
     }
 
-    async fn fetch(&self, key: &str, range: Range<u64>) -> Result<Bytes> {
-        let Some(bytes) = self.bucket.get_range(key, range.clone()).await? else {
+    async fn fetch(&self, shard: Shard, folder: Folder, table: Table, range: Range<u64>) -> Result<Bytes> {
+        let key = folder.key(shard, table.name());
+        let Some(bytes) = self.bucket.get_range(&key, range.clone()).await? else {
             self.bucket.prefer_another_endpoint();
-            anyhow::bail!("{key} is missing");
+            anyhow::bail!(Damage::Missing(key));
         };
-        ensure!(bytes.len() as u64 == range.end - range.start, "{key} is cut short");
+        ensure!(bytes.len() as u64 == range.end - range.start, self.note_corrupt(shard, folder, table));
         Ok(bytes)
     }
 
@@ -195,6 +251,11 @@ impl Store {
             Err(_runtime_is_stopping) => std::future::pending().await,
         }
     }
+}
+
+/// A missing object is another matter: compaction may have deleted it under a read.
+pub fn report_if_corrupt(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Damage::Corrupt(_))) && bucket::damage::report(error)
 }
 
 #[derive(Clone)]

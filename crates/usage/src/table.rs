@@ -187,6 +187,14 @@ impl WholeTable {
         Ok(Cursor { whole: self, cipher, batches, blocks: blocks.into_iter(), rows: Default::default() })
     }
 
+    pub fn check(&self, seal: &Seal) -> Result<()> {
+        let cipher = self.table.cipher(seal);
+        let blocks = cipher.index(self.table, self.part(&self.table.index_range())?)?.blocks;
+        blocks
+            .iter()
+            .try_for_each(|it| cipher.0.open(&it.range.start.to_string(), self.part(&it.range)?).map(drop))
+    }
+
     /// The same table for another cluster and epoch. Sealing keeps each part's length, so the index stays true.
     pub fn reseal(self, old: &Seal, new: &Seal, epoch: u64) -> Result<Self> {
         let (table, mut contents) = (self.table, Vec::new());

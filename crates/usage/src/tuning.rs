@@ -23,6 +23,10 @@ pub const POSTINGS_SINCE: ProtocolVersion = ProtocolVersion(10);
 pub const VERSION_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Older control nodes record no watermarks, so they are believed only from this cluster version on.
 pub const WATERMARKS_SINCE: ProtocolVersion = ProtocolVersion(11);
+/// Older releases can't read a spool's backlog, so it has none while a node may be rolled back.
+pub const BACKLOG_SINCE: ProtocolVersion = ProtocolVersion(11);
+/// A node that stops on a full disk can save this much, which is about 10,000 rows.
+pub const SPOOL_RESERVE_BYTES: usize = 1 << 20;
 /// Counts that have not arrived this long after their minute are reported as missing.
 pub const OVERDUE_AFTER_S: u64 = 30;
 /// Beyond this many unsent rows, a node keeps new counts only by tenant and hour.

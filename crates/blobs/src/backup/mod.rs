@@ -50,13 +50,21 @@ const BYTES_PER_WRITE: usize = 512 << 10;
 /// Sealed values, by key.
 type Records = BTreeMap<String, Vec<u8>>;
 
-/// Returns what was saved, and how many zips the folder lacked. The cluster serves meanwhile.
+pub struct Saved {
+    pub catalog: Catalog,
+    /// How many zips the folder lacked.
+    pub copied: usize,
+    /// The objects of history that the bucket has lost or damaged.
+    pub left_out: Vec<String>,
+}
+
+/// The cluster serves meanwhile.
 pub async fn save(
     config: &NodeConfig,
     file: impl Write + Seek,
     folder: &CodeFolder,
     with_history: bool,
-) -> Result<(Catalog, usize)> {
+) -> Result<Saved> {
     let (etcd, store) = (Etcd::connect(config).await?, CodeStore::connect(config)?);
     let (records, catalog) = read_all(&etcd).await?;
     ensure!(!catalog.is_being_restored, "a restore of this cluster has not finished");
@@ -74,13 +82,16 @@ pub async fn save(
     archive.write_all(&serde_json::to_vec(&text)?)?;
     let copied = folder.fill(&store, catalog.uploads().collect()).await;
     let copied = copied.with_context(|| format!("copying code to {}", folder.0.display()))?;
+    let mut left_out = Vec::new();
     if with_history {
-        let history = HistoryBackup::new(config, &folder.0)?.save().await;
+        let history = HistoryBackup::new(config, &folder.0)?.save_what_is_sound().await;
+        let manifests;
+        (manifests, left_out) = history.context("copying history, which --without-history leaves out")?;
         archive.start_file(HISTORY_FILE, SimpleFileOptions::default())?;
-        archive.write_all(&history.context("copying history, which --without-history leaves out")?)?;
+        archive.write_all(&manifests)?;
     }
     archive.finish()?;
-    Ok((catalog, copied))
+    Ok(Saved { catalog, copied, left_out })
 }
 
 /// Reads the records in a backup of this cluster as [`restore`] would, and fails wherever that would.

@@ -6,7 +6,7 @@ use std::io::{BufReader, BufWriter};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use blobs::backup::{CodeFolder, Restored};
+use blobs::backup::{CodeFolder, Restored, Saved};
 use clap::Args;
 use model::Catalog;
 
@@ -38,12 +38,18 @@ impl Backup {
             .with_context(|| format!("writing in {}", folder.display()))?;
         let mut writer = BufWriter::new(draft.as_file());
         let code = self.code.beside(&self.file);
-        let (saved, copied) = blobs::backup::save(&config, &mut writer, &code, !self.without_history).await?;
+        let Saved { catalog: saved, copied, left_out } =
+            blobs::backup::save(&config, &mut writer, &code, !self.without_history).await?;
         writer.into_inner().map_err(|error| error.into_error())?.sync_all()?;
         blobs::backup::verify(&config, BufReader::new(draft.reopen()?)).context("reading the backup back")?;
         draft.persist(&path)?;
         File::open(folder)?.sync_all()?;
         say!("Saved {} to {}.", contents(&saved), self.file.display());
+        for key in left_out {
+            say!(
+                "Warning: {key} is damaged or lost in the bucket, so the backup's history lacks its counts."
+            );
+        }
         say!("Copied {copied} new zip(s) to {}.", code.0.display());
         say!(
             "Restoring takes that file, that folder and {}; keep a copy of the key elsewhere.",

@@ -73,12 +73,12 @@ async fn pull_with_retries(caller: Caller, source: PinnedImage) -> Result<Pulled
 
 async fn find_or_pull(caller: &Caller, source: PinnedImage) -> Result<Pulled> {
     // A rollback must not wait behind the account's other pulls.
-    if let Some(pulled) = find_stored(&*caller.account().await.map_err(NotStored)?, &source) {
+    if let Some(pulled) = find_whole(caller, &*caller.account().await.map_err(NotStored)?, &source).await {
         return Ok(pulled);
     }
     let _turn = caller.locks.pulling_image.lock().await;
     let account = caller.account().await.map_err(NotStored)?;
-    if let Some(pulled) = find_stored(&account, &source) {
+    if let Some(pulled) = find_whole(caller, &account, &source).await {
         return Ok(pulled);
     }
     if let Some(wait) = account.tenant.usage.upload_bytes.retry_after(wire::unix_ms()) {
@@ -105,6 +105,11 @@ async fn pull(caller: &Caller, source: PinnedImage) -> Result<Pulled> {
     Ok(Pulled { code, image, _stored: Some(stored) })
 }
 
+async fn find_whole(caller: &Caller, account: &Account, source: &PinnedImage) -> Option<Pulled> {
+    let pulled = find_stored(account, source)?;
+    (!caller.control.code.lacks_any(pulled.image.parts.clone()).await).then_some(pulled)
+}
+
 /// It must be from the same repository, or a limited key could get another function's image by serving a copy of its manifest.
 fn find_stored(account: &Account, source: &PinnedImage) -> Option<Pulled> {
     let uri: ImageUri = source.uri.parse().ok()?;
@@ -114,7 +119,7 @@ fn find_stored(account: &Account, source: &PinnedImage) -> Option<Pulled> {
     Some(Pulled { code, image: ContainerImage { source: source.clone(), ..image.clone() }, _stored: None })
 }
 
-/// Sends on the parts that are not `in_use`. It blocks.
+/// Sends on each part once. It blocks.
 fn convert(
     registry: &Registry,
     source: PinnedImage,
@@ -127,8 +132,10 @@ fn convert(
     anyhow::ensure!(compressed <= max_bytes, "the image has over {max_bytes} bytes");
     let mut converter = Converter::new(max_bytes, |part: Vec<u8>| {
         let code = blobs::encrypted::describe(&part, in_use.iter().copied());
+        let is_first = !parts.contains(&code);
         parts.push(code);
-        if in_use.insert(code) {
+        in_use.insert(code);
+        if is_first {
             new_parts.blocking_send((code, part.into())).map_err(|_| std::io::ErrorKind::BrokenPipe)?;
         }
         Ok(())
@@ -146,10 +153,16 @@ fn convert(
 
 impl StoredParts {
     async fn store_all(&mut self, account: &Account, mut parts: mpsc::Receiver<(Code, Bytes)>) -> Result<()> {
+        let in_use = account.zips();
         while let Some((code, part)) = parts.recv().await {
-            self.parts.push(code);
-            self.control.quotas.check_parts(account, &self.parts).map_err(NotStored)?;
-            let stored = self.control.code.put(code, part).await;
+            let copies = Vec::from_iter(in_use.iter().copied().filter(|it| it.hash == code.hash));
+            if copies.is_empty() {
+                self.parts.push(code);
+                self.control.quotas.check_parts(account, &self.parts).map_err(NotStored)?;
+            } else if !self.control.code.lacks_any(copies).await {
+                continue;
+            }
+            let stored = self.control.code.put_and_mend(code, part, &in_use).await;
             stored.map_err(|cause| {
                 NotStored(unavailable("The image could not be stored; retry later", &cause))
             })?;

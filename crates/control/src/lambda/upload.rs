@@ -203,7 +203,7 @@ pub async fn store_and_edit<T>(
         caller.control.quotas.check_disks(&rehearsed, &uploads)?;
     }
     let compile = OptionFuture::from(function.map(|name| compile_latest(caller, &rehearsed, name, &zips)));
-    let (stored, compiled) = tokio::join!(store_all(caller, &zips), compile);
+    let (stored, compiled) = tokio::join!(store_all(caller, &rehearsed, &zips), compile);
     let compiled = compiled.unwrap_or_default();
     let edit_and_attach = |account: &mut Account| {
         let answer = edit(account)?;
@@ -228,9 +228,10 @@ pub async fn store_and_edit<T>(
     caller.confirm(saved?).await
 }
 
-async fn store_all(caller: &Caller, zips: &[(Code, Bytes)]) -> Result<()> {
+async fn store_all(caller: &Caller, account: &Account, zips: &[(Code, Bytes)]) -> Result<()> {
     for (code, zip) in zips {
-        let put = caller.control.code.put(*code, zip.clone());
+        let in_use = account.zips();
+        let put = caller.control.code.put_and_mend(*code, zip.clone(), &in_use);
         caller.locks.code_stores_outage.wait(arrival(), put).await.map_err(|cause| {
             unavailable("The code could not be stored and nothing was changed; retry later", &cause)
         })?;

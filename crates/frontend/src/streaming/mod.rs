@@ -9,11 +9,11 @@ use std::task::{Context, Poll, ready};
 use bytes::{Bytes, BytesMut};
 use invoker::{Credit, Part, ResponseStream};
 use lease::window::WINDOW_BYTES;
-use model::{ApiError, Ending, Outcome};
+use model::{ApiError, Ending, Outcome, RequestId, Target};
 
 use crate::admission::Holder;
 use crate::body::Upload;
-use crate::invoke::Order;
+use crate::invoke::{Order, log_failure};
 
 /// What a stream is charged for as long as it lasts: its window, and as much again for a prelude, an error and framing.
 pub const STREAM_BYTES: usize = 2 * WINDOW_BYTES;
@@ -40,6 +40,8 @@ pub struct StreamBody {
     /// `None` after the end.
     stream: Option<ResponseStream>,
     framing: Framing,
+    request_id: RequestId,
+    target: Target,
     pub tenant: Holder,
     /// How the run ended, once all of the stream has been read.
     pub ending: Option<Ending>,
@@ -47,7 +49,14 @@ pub struct StreamBody {
 
 impl StreamBody {
     pub fn new(stream: ResponseStream, framing: Framing, order: &Order) -> Box<Self> {
-        Box::new(Self { stream: Some(stream), framing, tenant: order.holder(), ending: None })
+        Box::new(Self {
+            stream: Some(stream),
+            framing,
+            request_id: order.invocation.request_id,
+            target: order.target.clone(),
+            tenant: order.holder(),
+            ending: None,
+        })
     }
 
     /// See [`ResponseStream::run_ended`].
@@ -67,6 +76,9 @@ impl StreamBody {
             (Part::End(outcome), framing) => {
                 (self.stream, self.ending) = (None, Some(outcome.ending));
                 count_ending(&outcome);
+                if outcome.ending == Ending::PlatformError {
+                    log_failure(self.request_id, &self.target, &String::from_utf8_lossy(&outcome.payload));
+                }
                 match (framing, outcome.ending) {
                     (Framing::EventStream, _) => Some(Ok(event_stream::invoke_complete(&outcome))),
                     (Framing::Raw, Ending::Success) => None,

@@ -15,11 +15,15 @@ use serde::{Deserialize, Serialize};
 
 use super::draft::{Draft, Drafts};
 use crate::batch::encode;
-use crate::tuning::WAL_COMPACTION_BYTES;
+use crate::tuning::{WAL_COMPACTION_BYTES, WAL_RESERVE_BYTES};
 
 const CURRENT: &str = "current";
 const PREVIOUS: &str = "previous";
 const REWRITTEN: &str = "rewritten";
+/// The last records of a life that stopped on a full disk.
+const LAST: &str = "last";
+/// Beside the folder. It holds room for [`LAST`].
+const RESERVE: &str = "reserve-for-logs";
 
 /// Its encoding is a stored format.
 #[derive(Serialize, Deserialize)]
@@ -94,7 +98,29 @@ impl Wal {
     pub fn recover(&mut self, contents: &mut Contents) -> Result<()> {
         let previous = contents.read(&self.folder.join(PREVIOUS));
         self.length = contents.read(&self.folder.join(CURRENT))?;
-        previous.map(drop)
+        previous.and(contents.read(&self.folder.join(LAST))).map(drop)
+    }
+
+    pub fn reserve_room(&self) -> Result<()> {
+        DirBuilder::new().recursive(true).mode(0o700).create(&self.folder)?;
+        let path = self.folder.with_file_name(RESERVE);
+        File::options()
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .open(path)?
+            .write_all(&vec![0; WAL_RESERVE_BYTES])
+    }
+
+    /// For a life's last records, if [`append`](Self::append) has failed. As many are kept as there is room for.
+    pub fn append_to_reserve(&self, records: &[u8]) -> Result<()> {
+        self.undo_failed_append()?;
+        let last = self.folder.join(LAST);
+        if !last.exists() {
+            fs::rename(self.folder.with_file_name(RESERVE), &last)?;
+        }
+        let (length, file) = (Contents::default().read(&last)?, File::options().write(true).open(&last)?);
+        file.write_all_at(records, length).and(file.sync_all())
     }
 
     /// After a failure the next append begins at the same place.
@@ -131,6 +157,7 @@ impl Wal {
         // Renaming over a file would make the file system flush the new one.
         unless_missing(fs::remove_file(self.folder.join(PREVIOUS)))?;
         unless_missing(fs::remove_file(self.folder.join(REWRITTEN)))?;
+        unless_missing(fs::remove_file(self.folder.join(LAST)))?;
         self.undo_failed_append()?;
         unless_missing(fs::rename(self.folder.join(CURRENT), self.folder.join(PREVIOUS)))?;
         (self.current, self.length, self.compacted_length) = (None, 0, 0);
@@ -210,6 +237,21 @@ mod tests {
         assert_eq!(restart(wal), ["one", "two", "[lanternfish] 7 lines"]);
         append(wal, 5, "next life", true);
         assert_eq!(restart(wal), ["one", "two", "[lanternfish] 7 lines", "next life"]);
+    }
+
+    #[test]
+    fn the_last_records_fit_in_the_room_that_was_reserved() {
+        let folder = tempfile::tempdir().unwrap();
+        let wal = &mut Wal::new(folder.path().join("wal"));
+        wal.reserve_room().unwrap();
+        append(wal, 1, "one", true);
+        let (mut draft, mut records) = (Draft::new(LogId(1), "sample", false), Vec::new());
+        draft.add(line(2, "two"), true);
+        Record::Lines(1, draft).write_to(&mut records);
+
+        wal.append_to_reserve(&records).unwrap();
+
+        assert_eq!(restart(wal), ["one", "two"]);
     }
 
     #[test]

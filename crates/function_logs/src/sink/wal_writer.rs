@@ -73,6 +73,7 @@ impl Unsaved {
 /// Returns when the sink is closed.
 pub(super) fn keep_writing(shared: &Shared, mut wal: Wal, stopped_life_file: &Path) {
     let (mut rotated, mut records) = (Instant::now(), Vec::new());
+    report(wal.reserve_room());
     loop {
         drop(shared.wait_until(WAL_IDLE_INTERVAL, |it| !it.is_empty() || it.is_urgent()));
         let mut state = shared.wait_until(WAL_INTERVAL, Unsaved::is_urgent);
@@ -119,7 +120,7 @@ fn close(mut wal: Wal, mut records: Vec<u8>, has_unconfirmed: bool) -> Result<()
     }
     tracing::warn!("some log lines are not stored yet; start this worker again to send them");
     Record::Stopped.write_to(&mut records);
-    wal.append(&records).and_then(|()| Wal::sync(&wal.folder))
+    wal.append(&records).or_else(|_| wal.append_to_reserve(&records)).and_then(|()| Wal::sync(&wal.folder))
 }
 
 /// Syncs the log while printed lines wait for the bucket. No answer waits for this.

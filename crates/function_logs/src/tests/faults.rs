@@ -80,3 +80,19 @@ async fn confirmed_lines_are_read_once_whichever_call_goes_wrong() {
     let cases = Fault::ALL.into_iter().flat_map(|fault| (0..CALLS).map(move |call| (fault, call)));
     stream::iter(cases.enumerate()).for_each_concurrent(32, check).await;
 }
+
+#[tokio::test]
+async fn an_expiry_whose_marker_was_refused_is_no_loss_under_a_longer_retention() {
+    let mut cluster = Cluster::new();
+    cluster.print(&cluster.node(), 1, "old").await;
+    cluster.skip(8 * DAY_MS);
+    cluster.print(&cluster.node(), 2, "new").await;
+    let full = cluster.faulty_node(|operation| (operation == "put").then_some(Fault::Refuse));
+    assert!(retention::expire(&full.storage, Shard::of(LOG)).await.is_err());
+
+    cluster.settings.log_retention_hours *= 2;
+    let restarted = cluster.node();
+    restarted.storage.past_horizon.store(full.storage.horizon().0, Relaxed);
+
+    assert_eq!(read(&restarted, all()).await, ["new"]);
+}

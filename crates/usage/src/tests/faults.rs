@@ -60,3 +60,89 @@ async fn a_restore_that_is_repeated_until_it_succeeds_counts_each_run_once() {
     })
     .await;
 }
+
+fn spoil(file: &std::path::Path, offset: impl Fn(usize) -> usize) {
+    let mut contents = std::fs::read(file).unwrap();
+    let offset = offset(contents.len());
+    contents[offset] ^= 1;
+    std::fs::write(file, contents).unwrap();
+}
+
+#[tokio::test]
+async fn damaged_intake_is_a_gap_that_stops_no_read_round_or_backup_and_counts_once_it_is_mended() {
+    for offset in [|_| 3, |length| length - 5] {
+        let (cluster, mut worker, folder) = (Cluster::new(), Worker::new(), tempfile::tempdir().unwrap());
+        cluster.send(&worker.run(SHOP, ("pay", 1), 0..5).report(0, true)).await;
+        let file = cluster.files("intake").remove(0);
+        spoil(&file, offset);
+        cluster.send(&worker.run(SHOP, ("pay", 1), 60_000..60_005).report(1, false)).await;
+        cluster.set_time(START + 600);
+
+        for _ in 0..3 {
+            assert_eq!((cluster.invocations().await, cluster.gaps(SHOP, 0..5).await), (1, vec![(0, 1)]));
+            Round::begin(&cluster.store, Shard::of(SHOP)).await.unwrap().finish().await.unwrap();
+        }
+        let backup = HistoryBackup { store: cluster.another_node(), folder: folder.path().into() };
+        assert!(matches!(&backup.save_what_is_sound().await.unwrap().1[..], [key] if file.ends_with(key)));
+
+        spoil(&file, offset);
+        cluster.compact().await;
+        assert_eq!((cluster.invocations().await, cluster.gaps(SHOP, 0..5).await), (2, vec![]));
+    }
+}
+
+#[tokio::test]
+async fn the_manifest_before_a_lost_or_damaged_one_has_every_count() {
+    for is_lost in [true, false] {
+        let (cluster, mut worker) = (Cluster::new(), Worker::new());
+        cluster.send(&worker.ship_one_run()).await;
+        cluster.compact().await;
+        cluster.send(&worker.ship_one_run()).await;
+        Round::begin(&cluster.store, Shard::of(SHOP)).await.unwrap().finish().await.unwrap();
+        cluster.store.snapshot(Shard::of(SHOP)).await.unwrap();
+
+        let newest = cluster.files("manifests").into_iter().max().unwrap();
+        if is_lost {
+            std::fs::remove_file(newest).unwrap()
+        } else {
+            spoil(&newest, |_| 3)
+        }
+
+        assert_eq!(cluster.invocations().await, 2);
+        cluster.send(&worker.ship_one_run()).await;
+        cluster.compact().await;
+        assert_eq!(cluster.invocations().await, 3);
+    }
+}
+
+#[tokio::test]
+async fn an_old_copy_of_the_spool_counts_no_run_again_and_takes_no_new_one_with_it() {
+    let (cluster, mut unsent) = (Cluster::new(), Unsent::default());
+    let path = cluster.folder.path().join("spool");
+    let count_run = |unsent: &mut Unsent| {
+        Worker::new()
+            .ship_one_run()
+            .0
+            .remove(0)
+            .rows
+            .into_iter()
+            .for_each(|(row, proof)| unsent.add(row, proof));
+        unsent.number_pending();
+    };
+    let send_all = async |mut unsent: Unsent| {
+        while unsent.seal(&mut Numbering::random(), START) {
+            cluster.send(&std::mem::take(&mut unsent.shipment)).await;
+        }
+    };
+    count_run(&mut unsent);
+    unsent.write(&path).unwrap();
+    count_run(&mut unsent);
+    send_all(unsent).await;
+
+    cluster.set_time(START + 60);
+    let mut returned = Unsent::read(&path).unwrap();
+    count_run(&mut returned);
+    send_all(returned).await;
+
+    assert_eq!(cluster.invocations().await, 3);
+}

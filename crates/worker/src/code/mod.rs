@@ -41,9 +41,9 @@ pub async fn fetch_image(relay: Arc<Relay>, image: Code) -> Result<Bytes> {
 }
 
 impl<O: relay::Origin> cache::Source for Arc<relay::Relay<O>> {
-    async fn fetch_whole(&self, _: TenantId, code: Code) -> Result<Bytes> {
+    async fn fetch_whole(&self, tenant: TenantId, code: Code) -> Result<Bytes> {
         let relay = self.clone();
-        IO_POOL.spawn(async move { relay::Relay::fetch_whole(&relay, code).await }).await?
+        IO_POOL.spawn(async move { relay::Relay::fetch_whole(&relay, tenant, code).await }).await?
     }
 
     async fn fetch_part(&self, tenant: TenantId, part: Code) -> Result<Bytes> {

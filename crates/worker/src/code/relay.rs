@@ -42,6 +42,7 @@ const SIGN_OF_LIFE: Duration = Duration::from_millis(250);
 const TIMEOUT: Duration = Duration::from_secs(2);
 /// A peer that has kept us waiting is passed over for this long, or it would do so for every chunk.
 const PASS_OVER_FOR: Duration = Duration::from_secs(10);
+const ORIGIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct Relay<O> {
     origin: O,
@@ -86,9 +87,36 @@ impl<O: Origin> Relay<O> {
         self.origin.is_reachable()
     }
 
-    /// The zip from the store, checked against its hash.
-    pub async fn fetch_whole(&self, code: Code) -> Result<Bytes> {
-        self.origin.zip(code).await
+    /// The zip from the store, or from any worker's disk while the store is out of reach. It is checked against its hash.
+    pub async fn fetch_whole(&self, tenant: TenantId, code: Code) -> Result<Bytes> {
+        tokio::select! {
+            zip = self.origin.zip(code) => zip,
+            Some(zip) = self.search_peers(tenant, code) => Ok(zip),
+        }
+    }
+
+    async fn search_peers(&self, tenant: TenantId, code: Code) -> Option<Bytes> {
+        while self.has_origin() {
+            tokio::time::sleep(ORIGIN_POLL_INTERVAL).await;
+        }
+        let parcel = EncryptedBlob::of(code);
+        let chunk = move |index| Chunk { tenant, parcel, index };
+        let peers = Vec::from_iter(self.workers.iter().copied().filter(|peer| *peer != self.address));
+        let probe = |peer| async move { (peer, self.ask(peer, chunk(0)).await) };
+        let mut probes = stream::iter(peers).map(probe).buffer_unordered(CHUNKS_IN_FLIGHT);
+        while let Some((peer, first)) = probes.next().await {
+            let fetch = async {
+                let mut chunks = vec![first?];
+                for index in 1..parcel.chunks() {
+                    chunks.push(self.ask(peer, chunk(index)).await?);
+                }
+                tokio::task::spawn_blocking(move || encrypted::open_chunks(code, chunks)).await?
+            };
+            if let Ok(zip) = fetch.await {
+                return Some(zip);
+            }
+        }
+        None
     }
 
     /// Gets the zip from peers. Each chunk goes to `sender` as it arrives, and still sealed to its place in `copy`.
@@ -125,7 +153,7 @@ impl<O: Origin> Relay<O> {
         };
         match from_peers.await {
             Ok(archive) => Ok(archive),
-            Err(_) => self.origin.zip(image).await,
+            Err(_) => self.fetch_whole(tenant, image).await,
         }
     }
 

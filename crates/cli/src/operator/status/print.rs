@@ -77,11 +77,12 @@ impl Status {
     }
 }
 
-fn print_bucket(BucketStatus { location, error, missing_code, migrating }: &BucketStatus) {
+fn print_bucket(BucketStatus { location, error, missing_code, damaged, migrating }: &BucketStatus) {
     say!("\nBucket {location}: {}", error.as_deref().unwrap_or("ok"));
     if *missing_code > 0 {
         say!("It lacks {missing_code} zip(s) that are in use; see docs/bucket.md");
     }
+    damaged.iter().for_each(|key| say!("Damaged or missing within the last hour: {key}"));
     migrating.iter().for_each(|(what, left)| say!("Migrating {what} to it: {left} left"));
 }
 

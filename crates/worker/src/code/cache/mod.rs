@@ -202,7 +202,10 @@ impl<S: Source> Cache<S> {
     /// One of a version's zips, with its bytecode if the version has that. Bytecode only saves time, so the upload
     /// serves instead when that can't be had, and meanwhile if the upload is unpacked already.
     pub async fn get_for(self: &Rc<Self>, version: &Version, upload: Code) -> Result<Rc<Unpacked>, Refusal> {
-        if let Some(compiled) = version.compiled_from(upload).and_then(|compiled| compiled.zip) {
+        // Python ignores another version's bytecode, so a zip that has that is as good as the upload.
+        if let Some(compiled) =
+            version.compiled.iter().find(|it| it.upload == upload.hash).and_then(|it| it.zip)
+        {
             let load = self.get(version.tenant, compiled);
             let loaded =
                 if self.is_ready(version.tenant, upload) { load.now_or_never() } else { Some(load.await) };
