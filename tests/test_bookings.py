@@ -6,6 +6,7 @@ import time
 from contextlib import suppress
 from functools import partial
 
+import pytest
 from harness import Tenant, at_once, eventually, refused
 from harness.triggers import at, triggers
 
@@ -198,3 +199,35 @@ def test_a_tenant_is_not_moved_onto_seats_that_another_has_booked(own_cluster):
     assert "other accounts have booked" in move(check=False).stderr
     book(scaling, "open", "at(2097-06-01T09:00:00)", 1)
     move()
+
+
+def test_neither_recurring_actions_nor_provisioning_beside_them_take_booked_seats(own_cluster):
+    cluster = own_cluster("--workers", 2, "--partitions", 1, "--seats", 10)
+    shop, other = registered(cluster.new_tenant()), registered(tenant := cluster.new_tenant())
+    far, hourly = (
+        "at(2097-06-01T09:10:00)",
+        {"down": ("cron(20 * * * ? 2096-2199)", 0), "up": ("cron(10 * * * ? 2096-2199)", 14)},
+    )
+    for name, action in hourly.items():
+        book(other, name, *action)
+    with refused(400, "ValidationException", "the cluster has room for"):
+        book(shop, "open", far, 14)
+
+    other.delete_scheduled_action(**TARGET, ScheduledActionName="up")
+    book(shop, "open", far, 14)
+    with refused(400, "ValidationException", "the cluster has room for"):
+        book(other, "up", *hourly["up"])
+
+    other.put_scheduled_action(**TARGET, ScheduledActionName="down", ScalableTargetAction={"MaxCapacity": 15})
+    with refused(400, "InvalidParameterValueException", "other accounts have booked"):
+        tenant.client.put_provisioned_concurrency_config(
+            FunctionName="sample", Qualifier="live", ProvisionedConcurrentExecutions=15
+        )
+
+
+@pytest.mark.xfail(reason="journal/bugs/booking_ignores_memory.md")
+def test_a_booking_must_fit_the_workers_memory(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1, "--set", "worker_memory_mb=256")
+
+    with refused(400, "ValidationException"):
+        book(registered(cluster.new_tenant(1000)), "open", "at(2097-06-01T09:00:00)", 300)

@@ -3,13 +3,14 @@
 import json
 import threading
 import time
+from dataclasses import replace
 
 import pytest
 import test_mappings
 from confluent_kafka import TopicPartition
 from confluent_kafka.admin import NewPartitions, NewTopic
 from harness import eventually, zip_of
-from harness.brokers import NETWORK, Topic
+from harness.brokers import BROKERS, NETWORK, PLAIN, Topic
 from harness.events import runs
 from harness.relay import relay
 from harness.triggers import DispatcherFaults, tenant_of_each_dispatcher
@@ -147,6 +148,41 @@ def test_changes_and_a_hand_over_use_up_no_receive_of_a_waiting_message(cluster,
     cluster.cli("node", "start", DispatcherFaults.NAME)
 
     eventually(lambda: numbers(tenant) == [0, 1] and queue.is_drained())
+
+
+def test_neither_a_moment_without_concurrency_nor_down_uses_up_a_receive(brokers, own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    tenant, queue = set_up(cluster.new_tenant()), queue_with_one_receive(brokers)
+    tenant.invoke("mail", {"Records": [{"body": '{"n": -1}'}]})
+    uuid = connect(tenant, queue.source, BatchSize=100, MaximumBatchingWindowInSeconds=300)
+    queue.send([{"n": 0}])
+    eventually(lambda: hidden(queue) == 1)
+
+    tenant.client.put_function_concurrency(FunctionName="mail", ReservedConcurrentExecutions=0)
+    eventually(lambda: "limit is 0" in last_result(tenant, uuid))
+    tenant.client.delete_function_concurrency(FunctionName="mail")
+    eventually(lambda: "limit is 0" not in last_result(tenant, uuid))
+    cluster.down()
+    cluster.up()
+
+    eventually(lambda: numbers(tenant) == [-1, 0])
+
+
+def test_latest_holds_beside_a_silent_broker_and_in_a_group_with_some_offsets(cluster, tenant, brokers):
+    late, topic = set_up(cluster.new_tenant(), network=None), brokers.topic(partitions=2)
+    a_minute_ago, used = int((time.time() - 60) * 1000), replace(topic, group="used")
+    topic.send([{"n": -1, "lane": lane} for lane in range(2)], timestamp=a_minute_ago)
+    with used.consumer() as consumer:
+        consumer.commit(offsets=[TopicPartition(topic.name, 0, 1)], asynchronous=False)
+    connect(late, used.source, StartingPosition="LATEST")
+    cluster.cli("tenant", "grant", late.name, NETWORK)
+    with brokers.listening(7200):
+        connect(tenant, topic.at(f"{BROKERS}:7200", PLAIN), StartingPosition="LATEST")
+
+        topic.send([{"n": 0}], timestamp=a_minute_ago)
+
+        eventually(lambda: topic.is_drained() and used.is_drained())
+        assert [eventually(lambda it=it: numbers(it)) for it in (tenant, late)] == [[0], [0]]
 
 
 def test_answers_that_take_long_over_a_slow_link_are_read_to_their_end(tenant, brokers):

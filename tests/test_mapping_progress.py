@@ -126,6 +126,29 @@ def test_the_runs_of_a_killed_dispatcher_count_against_the_maximum_concurrency(c
     assert peak(runs(tenant)) <= 2
 
 
+@pytest.mark.xfail(reason="journal/bugs/kafka_batch_overlaps_its_repeat.md")
+def test_a_batch_does_not_overlap_its_repeat_when_its_dispatcher_is_killed(cluster, brokers):
+    tenant, topic = set_up(tenant_of_each_dispatcher(cluster)[0]), brokers.topic(partitions=1)
+    faults = DispatcherFaults(cluster)
+    faults.until_working()
+    topic.send([{"n": 0}, {"n": 1, "sleep": 5}])
+    connect(tenant, topic.source, BatchSize=1)
+    eventually(lambda: numbers(tenant))
+
+    with faults.killed():
+        assert peak(eventually(lambda: len(it := runs(tenant)) >= 3 and it, within=20)) == 1
+
+
+@pytest.mark.xfail(reason="journal/bugs/kafka_record_holds_up_its_partition.md")
+def test_a_record_that_always_fails_can_be_given_up(tenant, brokers):
+    topic = brokers.topic(partitions=1)
+    topic.send([{"n": 0, "fail_until": time.time() + 3600, "throw": True}, {"n": 1}])
+
+    connect(tenant, topic.source, BatchSize=1, MaximumRetryAttempts=1)
+
+    eventually(lambda: 1 in numbers(tenant))
+
+
 def test_a_throttled_fetch_is_no_error(tenant, brokers):
     def set_quota(*change):
         flags = f"--bootstrap-server {PLAIN} --alter --entity-type clients --entity-name lanternfish".split()

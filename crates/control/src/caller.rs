@@ -169,12 +169,13 @@ impl Caller {
         }
         let mut account = Account::clone(old);
         let answer = edit(&mut account)?;
+        // The platform's own changes only carry out what has been booked.
+        let takes_seats = (self.enforcement != Enforcement::Exempt
+            || account.tenant.partition != old.tenant.partition)
+            && crate::triggers::check_seats(&self.control, catalog, old, &mut account)?;
         let mut metered =
             self.control.quotas.meter(catalog, (old, &mut account), uploads, self.enforcement)?;
-        // The platform's own changes only carry out what has been booked.
-        if (self.enforcement != Enforcement::Exempt || account.tenant.partition != old.tenant.partition)
-            && crate::triggers::check_seats(&self.control, catalog, old, &account)?
-        {
+        if takes_seats {
             metered.change.guard_seats(account.tenant.partition);
         }
         Ok(Plan { metered, account, answer })

@@ -6,12 +6,13 @@ use std::rc::{Rc, Weak};
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use fairness::{Charge, Ledger, ThreadShare};
+use fairness::{Charge, FairShare, Ledger, ThreadShare};
 use model::TenantId;
 use tokio::sync::Semaphore;
 
 use crate::tuning::{
-    CPU_BURST, CPU_PERCENT, HELD_BYTES, LOOKUPS_PER_TENANT, MAPPING_GUARANTEED_BYTES, RECEIVED_BYTES,
+    CPU_BURST, CPU_PERCENT, FIRST_BATCH_BYTES, LONG_ANSWER_BYTES, LOOKUPS_PER_TENANT,
+    MAPPING_GUARANTEED_BYTES, RECEIVED_BYTES,
 };
 
 #[derive(Default)]
@@ -71,7 +72,7 @@ impl Held {
     pub fn has_room(&self) -> bool {
         let (held, total) = self.sums();
         let is_guaranteed = self.of_mapping.get() - self.charge.amount() < MAPPING_GUARANTEED_BYTES;
-        if is_guaranteed { HELD_BYTES } else { RECEIVED_BYTES }.admits(held, total)
+        if is_guaranteed { FIRST_BATCH_BYTES } else { RECEIVED_BYTES }.admits(held, total)
     }
 
     /// Whether it may keep messages that are not about to run. Those get at most half of what the tenant may hold.
@@ -81,10 +82,11 @@ impl Held {
     }
 
     /// For what a broker is sending.
-    pub fn grow(&mut self, bytes: usize) -> Result<()> {
+    pub fn grow(&mut self, bytes: usize, share: FairShare) -> Result<()> {
         let (held, total) = self.sums();
-        ensure!(HELD_BYTES.admits(held, total), NO_MEMORY);
-        self.set(self.charge.amount() as usize + bytes);
+        let bytes = self.charge.amount() as usize + bytes;
+        ensure!(bytes < LONG_ANSWER_BYTES || share.admits(held, total), NO_MEMORY);
+        self.set(bytes);
         Ok(())
     }
 
@@ -110,6 +112,22 @@ pub const NO_MEMORY: &str = "the account's mappings hold as many messages as the
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::tuning::{FETCHED_BYTES, HELD_BYTES};
+
+    #[test]
+    fn many_mappings_batches_and_fetches_leave_room_for_a_queues_answers() {
+        let (budget, mut all) = (Budgets::default().of(TenantId(1)), Vec::new());
+        while let Some(mut batch) = Some(budget.hold()).filter(Held::has_room) {
+            batch.set(12 << 20);
+            all.push(batch);
+        }
+        let mut fetches = budget.hold();
+        while fetches.grow(2 << 20, FETCHED_BYTES).is_ok() {}
+
+        let mut answers = budget.hold();
+        assert!((0..100).all(|_| answers.grow(1 << 20, HELD_BYTES).is_ok()));
+        assert!(budget.hold().grow(100, FETCHED_BYTES).is_ok(), "as for a commit");
+    }
 
     #[test]
     fn a_tenant_that_holds_all_it_may_leaves_room_for_another() {
@@ -117,10 +135,10 @@ mod tests {
         let (greedy, other) = (budgets.of(TenantId(1)), budgets.of(TenantId(2)));
         let mut held = greedy.hold();
 
-        while held.grow(1 << 20).is_ok() {}
+        while held.grow(1 << 20, HELD_BYTES).is_ok() {}
 
         assert!(!budgets.of(TenantId(1)).hold().has_room() && other.hold().has_room());
-        assert!(other.hold().grow(1 << 20).is_ok());
+        assert!(other.hold().grow(1 << 20, FETCHED_BYTES).is_ok());
         drop(held);
         assert!(greedy.hold().has_room());
     }

@@ -25,7 +25,9 @@ use crate::lanes::LanePermit;
 use crate::spec::Spec;
 use crate::status::Status;
 use crate::supervisor::Shared;
-use crate::tuning::{DRAIN_TIMEOUT, KAFKA_TRANSFER_BYTES, MAX_BACKOFF, MIN_BACKOFF, SETTINGS_MAX_AGE};
+use crate::tuning::{
+    DRAIN_TIMEOUT, KAFKA_TRANSFER_BYTES, MAX_BACKOFF, MAX_SUSPENSION, MIN_BACKOFF, SETTINGS_MAX_AGE,
+};
 
 /// What all of a thread's pollers share.
 pub struct Links {
@@ -55,6 +57,7 @@ pub struct Poller {
     spec: RefCell<Rc<Spec>>,
     access: RefCell<Rc<Spec>>,
     confirmed_at: Cell<Option<Instant>>,
+    suspended_at: Cell<Option<Instant>>,
     held_bytes: Rc<Cell<u64>>,
     runs: Cell<u32>,
     switched_off: CancellationToken,
@@ -70,7 +73,7 @@ pub struct Admission {
 impl Poller {
     /// `key` is the mapping's, among its account's resources.
     pub fn new(links: Rc<Links>, key: String, spec: Rc<Spec>, budget: Rc<Budget>, status: Status) -> Self {
-        let (grants, confirmed_at, held_bytes, runs, abort) = Default::default();
+        let (grants, confirmed_at, suspended_at, held_bytes, runs, abort) = Default::default();
         let switched_off = CancellationToken::new();
         let (stop, transfers) = (switched_off.child_token(), Semaphore::new(KAFKA_TRANSFER_BYTES));
         let lanes_name = match &spec.mapping.source {
@@ -95,6 +98,7 @@ impl Poller {
             spec,
             access,
             confirmed_at,
+            suspended_at,
             held_bytes,
             runs,
             switched_off,
@@ -112,9 +116,31 @@ impl Poller {
         self.access.borrow().clone()
     }
 
-    /// Without a spec, no more of the mapping's messages may run.
-    pub fn follow(&self, spec: Option<&Rc<Spec>>) {
-        let Some(spec) = spec else { return self.switched_off.cancel() };
+    /// No more of the mapping's messages may run.
+    pub fn switch_off(&self) {
+        self.switched_off.cancel();
+    }
+
+    /// None can run just now, as when the function's limit is 0. That may pass, so those in hand wait a while for a new spec.
+    pub fn suspend(&self) {
+        self.stop.cancel();
+        let since = self.suspended_at.get().unwrap_or_else(Instant::now);
+        self.suspended_at.set(Some(since));
+        if since.elapsed() > MAX_SUSPENSION || !self.links.shared.is_working() {
+            self.switch_off();
+        }
+    }
+
+    /// False if it is switched off instead.
+    async fn until_resumed(&self) -> bool {
+        while self.suspended_at.get().is_some() && !self.switched_off.is_cancelled() {
+            sleep(MIN_BACKOFF).await;
+        }
+        !self.switched_off.is_cancelled()
+    }
+
+    pub fn follow(&self, spec: &Rc<Spec>) {
+        self.suspended_at.set(None);
         if !Rc::ptr_eq(&self.spec.replace(spec.clone()), spec) {
             match spec.has_broker_of(&self.access()) {
                 true => _ = self.access.replace(spec.clone()),
@@ -141,7 +167,7 @@ impl Poller {
             is_confirmed = self.status.waiting(cause, confirm) => is_confirmed,
             () = give_up => false,
         };
-        (is_confirmed && !self.switched_off.is_cancelled()).then(|| {
+        (is_confirmed && self.until_resumed().await).then(|| {
             self.confirmed_at.update(|at| at.max(Some(asked_at)));
             self.spec()
         })
@@ -159,7 +185,7 @@ impl Poller {
         if self.confirmed_at.get().is_none_or(|at| at.elapsed() > SETTINGS_MAX_AGE) {
             self.current_spec().await?;
         }
-        (!self.switched_off.is_cancelled()).then_some(Admission { _permit: permit })
+        self.until_resumed().await.then_some(Admission { _permit: permit })
     }
 
     pub fn try_take_lane(&self, partition: i32, limit: u32) -> Option<LanePermit> {

@@ -212,7 +212,12 @@ impl Supervisor {
         self.pollers.retain(|(_, poller)| poller.strong_count() > 0);
         let mut running = HashSet::new();
         for (key, poller) in self.pollers.iter().filter_map(|(key, it)| Some((key, it.upgrade()?))) {
-            poller.follow(self.wanted.get(key));
+            match self.wanted.get(key) {
+                Some(spec) => poller.follow(spec),
+                // Every mapping that is enabled has a status.
+                None if lock(&self.shared.statuses).contains_key(key) => poller.suspend(),
+                None => poller.switch_off(),
+            }
             running.extend(poller.is_running().then_some(key));
         }
         let is_working = self.shared.is_working();

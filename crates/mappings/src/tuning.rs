@@ -20,6 +20,8 @@ pub const LONG_WAIT: Duration = Duration::from_secs(3);
 pub const SETTINGS_MAX_AGE: Duration = Duration::from_millis(500);
 /// A stopping poller gives back the messages that the platform can't start for this long.
 pub const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
+/// So does one whose mapping is enabled, but can't run anything for this long.
+pub const MAX_SUSPENSION: Duration = Duration::from_secs(60);
 /// A poller that starts this soon after a takeover may have had a predecessor.
 pub const TAKEOVER_TIME: Duration = Duration::from_secs(3);
 pub const ORPHAN_CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -37,8 +39,14 @@ pub const CPU_PERCENT: u64 = 50;
 pub const CPU_BURST: Duration = Duration::from_secs(1);
 /// A tenant asks for more messages only while its share of this has room.
 pub const RECEIVED_BYTES: FairShare = FairShare { capacity: 256 << 20, guaranteed: 1 << 20 };
-/// Answers that were already on their way are dropped beyond its share of this.
-pub const HELD_BYTES: FairShare = FairShare { capacity: 512 << 20, guaranteed: 8 << 20 };
+/// The same for a mapping that has no other batch.
+pub const FIRST_BATCH_BYTES: FairShare = FairShare { capacity: 384 << 20, guaranteed: 8 << 20 };
+/// Kafka's long answers that were already on their way are dropped beyond this, and fetched again.
+pub const FETCHED_BYTES: FairShare = FairShare { capacity: 512 << 20, guaranteed: 16 << 20 };
+/// The same for SQS's. Dropping one uses up a receive of each of its messages, so they have room that nothing else can take.
+pub const HELD_BYTES: FairShare = FairShare { capacity: 768 << 20, guaranteed: 32 << 20 };
+/// A shorter answer is always read at once.
+pub const LONG_ANSWER_BYTES: usize = 64 << 10;
 /// Of one answer, and of one Kafka record batch once it is decompressed.
 pub const MAX_ANSWER_BYTES: usize = 32 << 20;
 /// A mapping whose other batches hold less than this may gather one more, whatever the account's other mappings hold.
@@ -74,11 +82,12 @@ pub const KAFKA_MAX_PARTITIONS: usize = 256;
 pub const KAFKA_FETCH_BYTES: i32 = 2 << 20;
 /// A mapping reads this much of its long answers at a time. The others wait in their sockets.
 pub const KAFKA_TRANSFER_BYTES: usize = 8 << 20;
-pub const KAFKA_LONG_ANSWER_BYTES: usize = 64 << 10;
 /// How long after its window a batch still takes along records that have already arrived.
 pub const KAFKA_WINDOW_OVERRUN: Duration = Duration::from_millis(500);
 /// A lane that has not fetched for this long checks that its topic has not been made anew meanwhile.
 pub const KAFKA_VERIFY_AFTER: Duration = Duration::from_secs(1);
+/// How long a broker has to answer before the next one is asked as well.
+pub const KAFKA_HEDGE_DELAY: Duration = Duration::from_millis(400);
 pub const KAFKA_MAX_THROTTLE: Duration = Duration::from_secs(300);
 /// How many of the brokers that a cluster names are remembered, to be asked who leads a partition.
 pub const KAFKA_MAX_BROKERS: usize = 16;
@@ -89,6 +98,7 @@ pub const KAFKA_COMMIT_INTERVAL: Duration = Duration::from_millis(50);
 /// Kafka's own limit. The broker chooses the number, and we pay for it.
 pub const SCRAM_MAX_ITERATIONS: u32 = 16_384;
 
-const _: () = assert!(RECEIVED_BYTES.capacity + 2 * MAX_ANSWER_BYTES as u64 <= HELD_BYTES.capacity);
+const _: () = assert!(FIRST_BATCH_BYTES.capacity + 2 * MAX_ANSWER_BYTES as u64 <= FETCHED_BYTES.capacity);
+const _: () = assert!(FETCHED_BYTES.capacity + 4 * MAX_ANSWER_BYTES as u64 <= HELD_BYTES.capacity);
 // One tenant at its bound must leave the others their guarantee.
-const _: () = assert!(HELD_BYTES.capacity <= 2 * RECEIVED_BYTES.capacity);
+const _: () = assert!(HELD_BYTES.capacity / 2 + (MAX_ANSWER_BYTES as u64) < 2 * RECEIVED_BYTES.capacity);

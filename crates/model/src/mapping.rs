@@ -70,6 +70,9 @@ pub struct KafkaTopic {
     /// What [`StartingPosition::Latest`] stands for, if the brokers could be asked then. Any other partition was added later.
     #[serde(default)]
     pub ends_at_creation: Option<Offsets>,
+    /// Whether all of the mapping's commits can be told from other consumers'. Release 0.3.0 left them unmarked.
+    #[serde(default)]
+    pub marks_commits: bool,
 }
 
 /// By partition.

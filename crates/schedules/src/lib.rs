@@ -10,4 +10,4 @@ mod tuning;
 pub use calendar::{Calendar, TimingError, time_zone};
 pub use tick::{Offer, Tick, rule_arn, sample_input, schedule_arn};
 pub use timetable::Timetable;
-pub use tuning::{DEFAULT_MAX_AGE_S, DEFAULT_RETRIES};
+pub use tuning::{DEFAULT_MAX_AGE_S, DEFAULT_RETRIES, FORECAST_STEPS};

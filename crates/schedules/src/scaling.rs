@@ -37,11 +37,11 @@ pub fn forecast(booking: &Booking, mut provisioned: u32) -> Vec<(u64, u32)> {
     let mut next: Vec<_> = calendars.iter().map(|(it, _)| it.next_after(booking.through_unix_ms)).collect();
     let mut is_taken = vec![false; next.len()];
     let step = |count: usize| {
-        // A frequent action must not hide a later one.
+        // One step too many shows that it is cut off. A frequent action must not hide a later one.
         let due = next
             .iter()
             .enumerate()
-            .filter(|(index, _)| count < FORECAST_STEPS || !is_taken[*index])
+            .filter(|(index, _)| count <= FORECAST_STEPS || !is_taken[*index])
             .filter_map(|(index, time)| Some(((*time)?, calendars[index].1.min, index)));
         let (time, _, index) = due.min()?;
         let (calendar, action) = &calendars[index];

@@ -17,6 +17,8 @@ use crate::files;
 
 /// How long a node has to end by itself before it is killed.
 const BRIEFLY: Duration = Duration::from_secs(3);
+/// For a poll of a queue to end, and a brief run of what it brings.
+const FOR_DISPATCHERS: Duration = Duration::from_secs(7);
 const MAX_RUN: Duration = Duration::from_secs(930);
 /// The stores lose nothing by being killed, and would only wait for a peer to hand over to.
 const FOR_STORES: Duration = Duration::from_millis(500);
@@ -107,8 +109,16 @@ impl Machine {
         let (stores, others): (Vec<_>, Vec<_>) = nodes.partition(|node| node.role.is_engine());
         let (controls, others): (Vec<_>, Vec<_>) =
             others.into_iter().partition(|node| node.role == Role::Control);
+        let (dispatchers, others): (Vec<_>, Vec<_>) =
+            others.into_iter().partition(|node| node.role == Role::Dispatcher);
+        // Dispatchers need the workers, to run the messages that they hold.
         // Control nodes take the workers' last lines, and the stores take everyone's last writes.
-        for (wave, grace) in [(&others, grace), (&controls, grace), (&stores, FOR_STORES)] {
+        for (wave, grace) in [
+            (&dispatchers, grace.max(FOR_DISPATCHERS)),
+            (&others, grace),
+            (&controls, grace),
+            (&stores, FOR_STORES),
+        ] {
             let processes: Vec<Process> = wave.iter().filter_map(|node| node.process).collect();
             let signal_all = |signal| processes.iter().for_each(|process| process.signal(signal));
             signal_all(Signal::TERM);

@@ -69,6 +69,17 @@ pub fn edit(
     Ok(())
 }
 
+/// A forecast starts from what is provisioned, so it is made again when the tenant has changed that.
+pub fn follow_provisioning(old: &Account, new: &mut Account) {
+    let is_stale = |(name, it): &(&str, &Booking)| {
+        provisioned(old, &it.function) != provisioned(new, &it.function) && old.resource(name) == Some(*it)
+    };
+    for booking in Vec::from_iter(new.resources().filter(is_stale).map(|(_, it)| it.clone())) {
+        let forecast = forecast(&booking, booked(new, &booking));
+        new.put_resource(&name(&booking.function), Booking { forecast, ..booking });
+    }
+}
+
 /// Every control node does this. A booking says how far it has got, so only one takes each action.
 pub async fn take_due_actions(control: Arc<Control>) {
     loop {

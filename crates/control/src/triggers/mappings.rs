@@ -163,6 +163,7 @@ impl Creation {
             group: no_longer_than("consumerGroupId", group, 200)?,
             start,
             ends_at_creation: None,
+            marks_commits: wire::cluster_version() >= TOPIC_ENDS_FROM,
         }))
     }
 }

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, HashMap};
 
 use jiff::Timestamp;
 use model::{Account, Booking, Catalog, Destination};
+use schedules::FORECAST_STEPS;
 
-use super::bookings::{booked, limit, provisioned};
+use super::bookings::{booked, follow_provisioning, limit, provisioned};
 use crate::Control;
 use crate::error::{Error, Result};
 
@@ -17,20 +18,53 @@ pub fn check_room(
     ours: &Destination,
     steps: &[(u64, u32)],
 ) -> Result<(), String> {
+    let check = |steps: &[_], recurring| check_against(control, account, ours, steps, recurring);
+    // The first step is the present.
+    if steps.len() <= 1 + FORECAST_STEPS {
+        return check(steps, Recurring::ThenAtPeak);
+    }
+    // Two recurring bookings may take turns for ever, so they are compared only as far as they are forecast.
+    check(steps, Recurring::AsForecast)?;
+    check(&then_at_peak(steps), Recurring::LeftOut)
+}
+
+/// How the other bookings count whose forecasts are cut off.
+#[derive(Clone, Copy, Default)]
+enum Recurring {
+    #[default]
+    AsForecast,
+    ThenAtPeak,
+    LeftOut,
+}
+
+/// Beyond a forecast that is cut off, the highest level of its later half may come again at any time.
+fn then_at_peak(steps: &[(u64, u32)]) -> Vec<(u64, u32)> {
+    let (known, later) = steps.split_at(FORECAST_STEPS);
+    let peak = known[FORECAST_STEPS / 2..].iter().map(|(_, level)| *level).max().unwrap_or(0);
+    known.iter().copied().chain(later.iter().map(|&(time, level)| (time, level.max(peak)))).collect()
+}
+
+fn check_against(
+    control: &Control,
+    account: &Account,
+    ours: &Destination,
+    steps: &[(u64, u32)],
+    recurring: Recurring,
+) -> Result<(), String> {
     let catalog = control.mirror.catalog();
     let reserved = |function: &str| account.functions.get(function).and_then(|it| it.reserved_concurrency);
     let shares_limit = |function: &str| {
         function == ours.function || (reserved(function), reserved(&ours.function)) == (None, None)
     };
     let limit = limit(account, &ours.function);
-    let mut within_limit = Demand::default();
+    let mut within_limit = Demand { recurring, ..Demand::default() };
     within_limit.add(account, Some(ours), shares_limit);
     within_limit.check(steps, limit.into()).map_err(|(when, wanted, free)| {
         let whose = if reserved(&ours.function).is_some() { "function's reserved" } else { "account's unreserved" };
         format!("From {when} {wanted} sandboxes would be booked, but the {whose} concurrency of {limit} has room for {free}.")
     })?;
 
-    let mut in_partition = Demand::default();
+    let mut in_partition = Demand { recurring, ..Demand::default() };
     in_partition.add(account, Some(ours), |_| true);
     neighbours(&catalog, account).for_each(|other| in_partition.add(other, None, |_| true));
     in_partition.check(steps, capacity(control, &catalog, account)).map_err(|(when, wanted, free)| {
@@ -40,12 +74,13 @@ pub fn check_room(
 
 /// For every change that a tenant makes, and for its moves. Fails if that takes seats which another tenant has booked. Says whether
 /// it takes seats, and so must not race with another change that does.
-pub fn check_seats(control: &Control, catalog: &Catalog, old: &Account, new: &Account) -> Result<bool> {
+pub fn check_seats(control: &Control, catalog: &Catalog, old: &Account, new: &mut Account) -> Result<bool> {
     let (before, after) = (old.without_parts_shared_with(new), new.without_parts_shared_with(old));
     let sum = |it: &Account| -> u64 {
         it.functions.values().flat_map(|it| it.provisioned.values()).map(|it| u64::from(it.sandboxes)).sum()
     };
     let provisions_more = sum(&after) > sum(&before);
+    follow_provisioning(old, new);
     // A tenant can always leave a partition that has no hosts left.
     let brings_demand = new.tenant.partition != old.tenant.partition
         && (sum(new) > 0 || new.resources::<Booking>().next().is_some())
@@ -98,6 +133,7 @@ fn capacity(control: &Control, catalog: &Catalog, account: &Account) -> u64 {
 struct Demand {
     now: i64,
     changes: Vec<(u64, i64)>,
+    recurring: Recurring,
 }
 
 impl Demand {
@@ -120,7 +156,14 @@ impl Demand {
         self.now += level - i64::from(provisioned(account, &booking.function));
         let change =
             |&(time, next): &(u64, u32)| (time, i64::from(next) - std::mem::replace(&mut level, next.into()));
-        self.changes.extend(booking.forecast.iter().map(change));
+        let is_cut_off = booking.forecast.len() > FORECAST_STEPS;
+        match self.recurring {
+            Recurring::ThenAtPeak if is_cut_off => {
+                self.changes.extend(then_at_peak(&booking.forecast).iter().map(change))
+            }
+            Recurring::LeftOut if is_cut_off => self.changes.extend([(0, 0)].iter().map(change)),
+            _ => self.changes.extend(booking.forecast.iter().map(change)),
+        }
     }
 
     /// From each time on.
@@ -162,7 +205,7 @@ mod tests {
 
     #[test]
     fn bookings_compete_only_while_they_overlap() {
-        let others = || Demand { now: 10, changes: vec![(5000, 70), (9000, -70)] };
+        let others = || Demand { now: 10, changes: vec![(5000, 70), (9000, -70)], ..Demand::default() };
 
         assert!(others().check(&[(1000, 90), (5000, 20), (9000, 90)], 100).is_ok());
         assert_eq!(

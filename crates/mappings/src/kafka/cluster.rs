@@ -7,14 +7,17 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use model::{KafkaTopic, Offsets};
+use tokio::time::timeout;
 
 use super::answers::{Leader, Metadata};
 use super::connection::{Connection, Partition};
 use crate::dial::Address;
 use crate::poller::Poller;
-use crate::tuning::{KAFKA_MAX_BROKERS, KAFKA_MAX_PARTITIONS};
+use crate::tuning::{KAFKA_HEDGE_DELAY, KAFKA_MAX_BROKERS, KAFKA_MAX_PARTITIONS};
 
 pub struct Cluster {
     poller: Rc<Poller>,
@@ -43,19 +46,27 @@ impl Cluster {
         [&self.bootstrap[..], &self.others.borrow()].concat()
     }
 
-    /// Tries each broker once. If all fail, the error is the first one's.
+    /// Tries each broker once, and the next too while one is silent. If all fail, the error is the first one's.
     pub async fn ask_any<T>(&self, ask: impl AsyncFn(&mut Connection) -> Result<T>) -> Result<T> {
-        let (brokers, first, mut failure) = (self.brokers(), self.preferred.get(), None);
-        for index in (first..first + brokers.len()).map(|index| index % brokers.len()) {
-            match async { ask(&mut self.connect(&brokers[index]).await?).await }.await {
-                Ok(answer) => {
-                    self.preferred.set(index);
+        let (brokers, first, ask) = (&self.brokers(), self.preferred.get(), &ask);
+        let mut untried = (first..first + brokers.len()).map(|turn| async move {
+            (turn, async { ask(&mut self.connect(&brokers[turn % brokers.len()]).await?).await }.await)
+        });
+        let (mut asked, mut failures) = (FuturesUnordered::new(), BTreeMap::new());
+        loop {
+            asked.extend(untried.next());
+            match timeout(KAFKA_HEDGE_DELAY, asked.next()).await {
+                Ok(Some((turn, Ok(answer)))) => {
+                    self.preferred.set(turn % brokers.len());
                     return Ok(answer);
                 }
-                Err(error) => _ = failure.get_or_insert(error),
+                Ok(Some((turn, Err(error)))) => _ = failures.insert(turn, error),
+                Ok(None) => {
+                    return Err(failures.into_values().next().context("there is no bootstrap broker")?);
+                }
+                Err(_silent) => {}
             }
         }
-        Err(failure.unwrap_or_else(|| anyhow!("there is no bootstrap broker")))
     }
 
     /// For when a broker's answer has led to a failure.

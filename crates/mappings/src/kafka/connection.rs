@@ -14,7 +14,7 @@ use super::sasl;
 use crate::access::Credentials;
 use crate::dial::{Address, Stream, dial, within};
 use crate::poller::Poller;
-use crate::tuning::{KAFKA_LONG_ANSWER_BYTES, KAFKA_TRANSFER_BYTES, MAX_ANSWER_BYTES};
+use crate::tuning::{FETCHED_BYTES, KAFKA_TRANSFER_BYTES, LONG_ANSWER_BYTES, MAX_ANSWER_BYTES};
 
 /// A name, a key and a version.
 pub struct Api(pub &'static str, pub i16, pub i16);
@@ -105,13 +105,13 @@ impl Connection {
                 length <= MAX_ANSWER_BYTES,
                 "its answer is too long, or is not Kafka's; does it expect TLS?"
             );
-            let _turn = match length >= KAFKA_LONG_ANSWER_BYTES {
+            let _turn = match length >= LONG_ANSWER_BYTES {
                 true => {
                     Some(self.poller.transfers.acquire_many(length.min(KAFKA_TRANSFER_BYTES) as u32).await?)
                 }
                 false => None,
             };
-            held.grow(length)?;
+            held.grow(length, FETCHED_BYTES)?;
             let (mut answer, mut filled) = (vec![0; length], 0);
             while filled < length {
                 let count = within(async { Ok(self.stream.read(&mut answer[filled..]).await?) }).await?;

@@ -80,10 +80,11 @@ pub async fn poll(poller: Rc<Poller>, spec: KafkaTopic) {
 /// Where each partition ends now. A topic that does not exist yet has none.
 pub async fn ends(poller: Rc<Poller>, spec: KafkaTopic) -> Result<Offsets> {
     let cluster = Cluster::new(poller, &spec);
-    match cluster.ask_any(async |broker| cluster.metadata(broker).await).await {
-        Err(error) if error.downcast_ref() == Some(&Refusal::UNKNOWN_TOPIC) => Ok(Offsets::new()),
-        metadata => cluster.offsets_at(&partitions_of(&metadata?)?, LATEST).await,
-    }
+    let partitions = async |broker: &mut Connection| match cluster.metadata(broker).await {
+        Err(error) if error.downcast_ref() == Some(&Refusal::UNKNOWN_TOPIC) => Ok(Vec::new()),
+        metadata => partitions_of(&metadata?),
+    };
+    cluster.offsets_at(&cluster.ask_any(partitions).await?, LATEST).await
 }
 
 impl Topic {
@@ -178,10 +179,11 @@ impl Topic {
     }
 
     /// A `LATEST` mapping comes here if its topic's ends were not stored with it. All that it finds is committed in one call, so
-    /// a partition that lacks an offset beside others that have one was added later.
+    /// a partition that lacks an offset beside others that have one of ours was added later.
     async fn find_starts(&self, all: &[i32], committed: &BTreeMap<i32, Commit>) -> Result<Offsets> {
+        let has_begun = committed.values().any(|it| it.is_ours || !self.spec.marks_commits);
         let unix_ms = match self.spec.start {
-            StartingPosition::Latest(unix_ms) if committed.is_empty() => unix_ms,
+            StartingPosition::Latest(unix_ms) if !has_begun => unix_ms,
             StartingPosition::AtTimestamp(unix_ms) => unix_ms,
             StartingPosition::Latest(_) | StartingPosition::TrimHorizon => return Ok(Offsets::new()),
         };

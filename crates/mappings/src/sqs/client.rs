@@ -22,7 +22,7 @@ use crate::access::Credentials;
 use crate::dial::{Address, dial, within};
 use crate::poller::Poller;
 use crate::spec::Spec;
-use crate::tuning::{MAX_ANSWER_BYTES, MAX_ERROR_CHARS, SQS_MAX_VALUES};
+use crate::tuning::{HELD_BYTES, MAX_ANSWER_BYTES, MAX_ERROR_CHARS, SQS_MAX_VALUES};
 
 pub fn endpoint(queue: &SqsQueue, mapping: &Mapping) -> Result<(Uri, Address)> {
     let aws = || format!("https://sqs.{}.amazonaws.com", queue.region);
@@ -121,7 +121,7 @@ impl Client {
             while let Some(frame) = within(async { Ok(frames.frame().await.transpose()?) }).await? {
                 let data = frame.into_data().unwrap_or_default();
                 ensure!(answer.len() + data.len() <= MAX_ANSWER_BYTES, "its answer is too long");
-                held.grow(data.len())?;
+                held.grow(data.len(), HELD_BYTES)?;
                 answer.extend_from_slice(&data);
             }
             if !head.status.is_success() {
