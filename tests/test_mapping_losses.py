@@ -118,6 +118,20 @@ def test_a_deleted_mappings_last_run_neither_undoes_a_reset_nor_overlaps_its_suc
     assert again[0] >= first[1]
 
 
+@pytest.mark.xfail(reason="journal/bugs/latest_skips_start_of_recreated_topic.md")
+def test_latest_reads_all_of_a_topic_that_was_made_anew_while_nothing_polled(tenant, brokers):
+    topic = brokers.topic(partitions=1)
+    topic.send([{"n": -1}])
+    uuid, admin = connect(tenant, topic.source, StartingPosition="LATEST", Enabled=False), topic.admin()
+    admin.delete_topics([topic.name])[topic.name].result()
+    admin.create_topics([NewTopic(topic.name, 1)])[topic.name].result()
+    topic.send([{"n": 0}, {"n": 1}])
+
+    tenant.client.update_event_source_mapping(UUID=uuid, Enabled=True)
+
+    assert eventually(lambda: numbers(tenant))[0] == 0
+
+
 def test_a_tombstone_passes_a_filter_and_header_bytes_are_signed(tenant, brokers):
     code = "import json\ndef handler(event, context): print('ran', json.dumps(event['records']))"
     tenant.client.update_function_code(FunctionName="mail", ZipFile=zip_of({"index.py": code}))

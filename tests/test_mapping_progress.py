@@ -1,12 +1,14 @@
 """Mappings keep moving and keep to their limits, and say so when they are held up."""
 
+import json
 import subprocess
+import threading
 import time
 
 import pytest
 import test_mappings
 from confluent_kafka.admin import NewPartitions
-from harness import eventually, zip_of
+from harness import at_once, eventually, zip_of
 from harness.brokers import PLAIN
 from harness.events import runs
 from harness.triggers import DispatcherFaults, tenant_of_each_dispatcher, triggers
@@ -124,6 +126,27 @@ def test_the_runs_of_a_killed_dispatcher_count_against_the_maximum_concurrency(c
         eventually(lambda: len(set(numbers(tenant))) == 6)
 
     assert peak(runs(tenant)) <= 2
+
+
+def test_a_functions_later_invokes_are_not_taken_for_a_killed_dispatchers_runs(cluster, brokers):
+    tenant, queue = set_up(tenant_of_each_dispatcher(cluster)[0]), brokers.queue(VisibilityTimeout=2)
+    faults, is_over = DispatcherFaults(cluster), threading.Event()
+    faults.until_working()
+    connect(tenant, queue.source, ScalingConfig={"MaximumConcurrency": 2})
+
+    def act(index):
+        while index and not is_over.is_set():
+            tenant.invoke("mail", {"Records": [{"body": json.dumps({"n": -1, "sleep": 1 + index / 7})}]})
+        try:
+            if not index:
+                eventually(lambda: numbers(tenant))
+                with faults.killed():
+                    queue.send([{"n": 0}])
+                    eventually(lambda: 0 in numbers(tenant), within=45)
+        finally:
+            is_over.set()
+
+    at_once(5, act)
 
 
 @pytest.mark.xfail(reason="journal/bugs/kafka_batch_overlaps_its_repeat.md")

@@ -10,6 +10,9 @@
 age, or for its share of a day by `MaximumRetryAttempts`. Only ticks from before a takeover are thinned out after an hour. A shard
 also notes a checkpoint before it has any timer, or its first tick would be lost in a stop of over an hour.
 
+At first those checkpoints counted in `event_notes_written_total`, so a test that waits for an event's note killed its dispatcher too early.
+The metric counts only notes about events.
+
 **Test:** `test_a_tick_outwaits_a_full_backlog_and_a_takeover_meanwhile` in `tests/test_tick_losses.py`. Also
 `a_tick_that_waits_is_left_to_the_successor_and_repeats_no_other_tenants` in `crates/schedules`.
 

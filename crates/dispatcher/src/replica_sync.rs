@@ -235,7 +235,9 @@ impl ReplicaSync<'_> {
         if !notes.is_empty() {
             self.replica.append(Purpose::Drain, &notes).await?;
             self.view().notes.drain(..notes.len());
-            metrics::counter!("lanternfish_event_notes_written_total").increment(notes.len() as u64);
+            let of_events =
+                notes.iter().filter(|it| matches!(it, Record::Progressed(..) | Record::Finished(_)));
+            metrics::counter!("lanternfish_event_notes_written_total").increment(of_events.count() as u64);
         }
         Ok(())
     }

@@ -78,8 +78,8 @@ struct Waiting {
 impl Waiting {
     /// A node that is too old to know the request is not asked, so the request waits as if there were no owner.
     fn send_to(&mut self, node: NodeIndex, link: &Sender<Request>) {
-        let is_known =
-            !matches!(self.request, Request::AccountRevision(..)) || link.version() >= ACCOUNT_REVISIONS_FROM;
+        let is_known = !matches!(self.request, Request::OldRuns(..) | Request::AccountRevision(..))
+            || link.version() >= ACCOUNT_REVISIONS_FROM;
         if is_known && self.asked.replace(node) != Some(node) {
             link.send(&self.request);
         }
@@ -253,6 +253,7 @@ impl Owners {
                 Response::Authorized(ticket, _)
                 | Response::Terms(ticket, _)
                 | Response::AccountRevision(ticket, _)
+                | Response::OldRuns(ticket, _)
                 | Response::Denied(ticket, _) => _ = state.answer(ticket, node, response),
                 Response::Held(ticket) => state.release_slot(ticket, true),
                 Response::Machines(addresses) => _ = model::learn_added_machines(&addresses),
@@ -264,6 +265,28 @@ impl Owners {
         for waiting in state.questions.values_mut().filter_map(Progress::waiting) {
             waiting.asked.take_if(|asked| *asked == node);
         }
+    }
+}
+
+impl crate::Invoker {
+    /// The owner's word on how many of a function's runs from before that time are still going on. Waits for as long as there is none.
+    pub async fn runs_before(
+        &self,
+        partition: PartitionId,
+        target: &Target,
+        time: Instant,
+    ) -> Result<u32, InvokeError> {
+        let query = Query { target, pass: &AuthContext::default(), seed: 0 };
+        let ask = |partition| async move {
+            let request = |ticket| {
+                Request::OldRuns(partition, query.with_ticket(ticket), time.elapsed().as_millis() as u32)
+            };
+            match self.owners.ask(partition, request, Duration::MAX).await {
+                Response::OldRuns(_, runs) => Ok(runs),
+                other => Err(denial(other)),
+            }
+        };
+        crate::ask_owner(partition, ask).await
     }
 }
 
@@ -293,7 +316,10 @@ impl State {
             })
         });
         let tenant = match &self.waiting(ticket).expect("it has just been added").request {
-            Request::Acquire(_, it) | Request::Authorize(_, it) | Request::Terms(_, it) => it.target.tenant,
+            Request::Acquire(_, it)
+            | Request::Authorize(_, it)
+            | Request::Terms(_, it)
+            | Request::OldRuns(_, it, _) => it.target.tenant,
             Request::AccountRevision(_, _, tenant) => *tenant,
             _ => unreachable!("no other request has an answer"),
         };
@@ -368,7 +394,10 @@ impl State {
         if let Some(waiting) = self.waiting(ticket)
             && matches!(
                 waiting.request,
-                Request::Authorize(..) | Request::Terms(..) | Request::AccountRevision(..)
+                Request::Authorize(..)
+                    | Request::Terms(..)
+                    | Request::AccountRevision(..)
+                    | Request::OldRuns(..)
             )
             && waiting.asked.is_some()
         {

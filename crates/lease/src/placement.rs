@@ -130,6 +130,15 @@ impl Placement {
                 };
                 out.push(Effect::Respond(caller, response));
             }
+            Request::OldRuns(partition, acquire, age_ms) => {
+                let owner = self.serving_owner(partition, now).ok_or(Denial::NotNow);
+                let age = std::time::Duration::from_millis(age_ms.into());
+                let response = match owner.and_then(|owner| owner.old_runs(&acquire, age, now)) {
+                    Ok(runs) => Response::OldRuns(acquire.ticket, runs),
+                    Err(denial) => Response::Denied(acquire.ticket, denial),
+                };
+                out.push(Effect::Respond(caller, response));
+            }
             Request::Unused(partition, unused) => {
                 if let Some((owner, mut context)) = self.owner(partition, now, out) {
                     owner.unused(unused, &mut context);

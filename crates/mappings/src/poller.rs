@@ -59,7 +59,6 @@ pub struct Poller {
     confirmed_at: Cell<Option<Instant>>,
     suspended_at: Cell<Option<Instant>>,
     held_bytes: Rc<Cell<u64>>,
-    runs: Cell<u32>,
     switched_off: CancellationToken,
     stop: CancellationToken,
     abort: CancellationToken,
@@ -73,7 +72,7 @@ pub struct Admission {
 impl Poller {
     /// `key` is the mapping's, among its account's resources.
     pub fn new(links: Rc<Links>, key: String, spec: Rc<Spec>, budget: Rc<Budget>, status: Status) -> Self {
-        let (grants, confirmed_at, suspended_at, held_bytes, runs, abort) = Default::default();
+        let (grants, confirmed_at, suspended_at, held_bytes, abort) = Default::default();
         let switched_off = CancellationToken::new();
         let (stop, transfers) = (switched_off.child_token(), Semaphore::new(KAFKA_TRANSFER_BYTES));
         let lanes_name = match &spec.mapping.source {
@@ -100,7 +99,6 @@ impl Poller {
             confirmed_at,
             suspended_at,
             held_bytes,
-            runs,
             switched_off,
             stop,
             abort,
@@ -249,46 +247,17 @@ impl Poller {
         let invocation =
             Invocation { request_id, qualifier: target.qualifier.clone(), payload, ..Invocation::default() };
         let run = Run { partition, target, pass: &AuthContext::default(), invocation, timeout };
-        self.runs.update(|runs| runs + 1);
-        deliver(&self.links.invoker, run, Counted(delivery, &self.runs)).await
-    }
-
-    /// Those that have not been answered yet.
-    pub fn runs(&self) -> u32 {
-        self.runs.get()
+        deliver(&self.links.invoker, run, delivery).await
     }
 
     /// From the tenant's owner. Waits for as long as there is none.
     pub async fn terms(&self) -> Result<EventTerms, InvokeError> {
-        let target = &self.spec().target;
-        let home =
-            self.links.mirror.catalog().accounts.get(&target.tenant).ok_or(InvokeError::NotFound)?.home();
-        self.links.invoker.event_terms(home, target, &AuthContext::default(), 0).await
-    }
-}
-
-/// A delivery that leaves a count of runs as soon as it has its answer.
-struct Counted<'a, D>(D, &'a Cell<u32>);
-
-impl<D: Delivery> Delivery for Counted<'_, D> {
-    type Outcome = D::Outcome;
-
-    fn extend_after(&self) -> Duration {
-        self.0.extend_after()
+        self.links.invoker.event_terms(self.home()?, &self.spec().target, &AuthContext::default(), 0).await
     }
 
-    async fn extend(&mut self, time: Duration) {
-        self.0.extend(time).await;
-    }
-
-    async fn settle(self, answer: model::Answer) -> D::Outcome {
-        self.1.update(|runs| runs - 1);
-        self.0.settle(answer).await
-    }
-
-    async fn release(self, error: InvokeError) -> D::Outcome {
-        self.1.update(|runs| runs - 1);
-        self.0.release(error).await
+    pub fn home(&self) -> Result<model::PartitionId, InvokeError> {
+        let tenant = self.spec().target.tenant;
+        self.links.mirror.catalog().accounts.get(&tenant).map(|it| it.home()).ok_or(InvokeError::NotFound)
     }
 }
 

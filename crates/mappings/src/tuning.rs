@@ -24,6 +24,7 @@ pub const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 pub const MAX_SUSPENSION: Duration = Duration::from_secs(60);
 /// A poller that starts this soon after a takeover may have had a predecessor.
 pub const TAKEOVER_TIME: Duration = Duration::from_secs(3);
+pub const ORPHANS_COUNT_FROM: model::ProtocolVersion = model::ProtocolVersion(11);
 pub const ORPHAN_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// Of the lanes that a dispatcher is finishing, in one heartbeat.
 pub const MAX_ANNOUNCED_LANES: usize = 4096;

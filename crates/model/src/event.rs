@@ -126,14 +126,11 @@ pub struct EventTerms {
     /// The version's, if there is a destination and the account has roles, which could forbid it.
     #[serde(default, with = "crate::Since::<11>")]
     pub role: Option<String>,
-    /// How many runs the function has now.
-    #[serde(default, with = "crate::Since::<11>")]
-    pub runs: u32,
 }
 
 impl EventTerms {
     /// For an event that was sent to `target`, and is to run on `version`.
-    pub fn of(account: &Account, function: &Function, target: &Target, version: &Version, runs: u32) -> Self {
+    pub fn of(account: &Account, function: &Function, target: &Target, version: &Version) -> Self {
         let policy = |qualifier: String| function.event_policies.get(&qualifier);
         let qualifier = target.qualifier.as_ref().unwrap_or(&Qualifier::LATEST);
         let own = policy(qualifier.to_string());
@@ -142,7 +139,6 @@ impl EventTerms {
         let has_destination = chosen.on_success.is_some() || chosen.on_failure.is_some();
         Self {
             role: (has_destination && account.has_roles()).then(|| version.role.to_string()),
-            runs,
             timeout_s: version.timeout().as_secs() as u32,
             policy: chosen,
             policy_of: own.is_none().then_some(version.number),

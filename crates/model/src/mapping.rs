@@ -71,7 +71,7 @@ pub struct KafkaTopic {
     #[serde(default)]
     pub ends_at_creation: Option<Offsets>,
     /// Whether all of the mapping's commits can be told from other consumers'. Release 0.3.0 left them unmarked.
-    #[serde(default)]
+    #[serde(default, with = "crate::Since::<11>")]
     pub marks_commits: bool,
 }
 

@@ -32,6 +32,8 @@ pub enum Request {
     /// At what revision did this account last change? A catalog that has got that far lacks none of its acknowledged changes.
     /// Since version 11.
     AccountRevision(PartitionId, Ticket, TenantId),
+    /// How many of the function's runs are at least so many milliseconds old? Since version 11.
+    OldRuns(PartitionId, Acquire, u32),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -74,6 +76,7 @@ pub enum Response {
     AccountRevision(Ticket, Revision),
     /// Addresses from which nodes have linked. They are closed to tenants.
     Machines(Vec<std::net::IpAddr>),
+    OldRuns(Ticket, u32),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

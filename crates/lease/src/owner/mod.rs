@@ -299,8 +299,18 @@ impl Owner {
     pub fn event_terms(&self, acquire: &Acquire, now: Time) -> Result<model::EventTerms, Denial> {
         self.authorize(acquire, now)?;
         let found = self.resolve(acquire)?;
-        let runs = self.seats.runs_of(found.claim);
-        Ok(model::EventTerms::of(&found.terms.account, found.function, &acquire.target, found.version, runs))
+        Ok(model::EventTerms::of(&found.terms.account, found.function, &acquire.target, found.version))
+    }
+
+    /// How many of a function's runs were granted at least this long ago.
+    pub fn old_runs(&self, acquire: &Acquire, age: std::time::Duration, now: Time) -> Result<u32, Denial> {
+        let claim = self.resolve(acquire)?.claim;
+        if self.seats.runs_of(claim) == 0 {
+            return Ok(0);
+        }
+        let seats = self.seats.runs_by_host(claim.pool()).flat_map(|(member, _)| self.seats.of(member));
+        let is_old = |seat: &&seats::Seat| matches!(seat.state, seats::State::Leased(run) if run.claim == claim && now - run.granted_at >= age);
+        Ok(seats.filter(is_old).count() as u32)
     }
 
     pub fn announcement(&self) -> Response {

@@ -197,6 +197,7 @@ impl World {
             Response::Authorized(..)
             | Response::Terms(..)
             | Response::AccountRevision(..)
+            | Response::OldRuns(..)
             | Response::Watched(_)
             | Response::Machines(_) => {}
             Response::Denied(ticket, denial) => {

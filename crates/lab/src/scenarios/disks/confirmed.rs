@@ -63,11 +63,9 @@ impl<'a> Confirmed<'a> {
 
     pub async fn try_event(&self, name: &str, padding: usize) -> Result<()> {
         let (path, event) = (invocations(POSTBOX), json!({ "name": name, "pad": "x".repeat(padding) }));
-        self.lab
-            .cluster
-            .api
-            .call_with(&self.keys, "POST", &path, &[("x-amz-invocation-type", "Event")], event)
-            .await?;
+        // The payload is sealed, so the event is found on a disk by its trace header.
+        let headers = [("x-amz-invocation-type", "Event"), ("x-amzn-trace-id", name)];
+        self.lab.cluster.api.call_with(&self.keys, "POST", &path, &headers, event).await?;
         self.events.borrow_mut().insert(name.into());
         self.confirmed_events.update(|count| count + 1);
         Ok(())
