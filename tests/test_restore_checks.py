@@ -4,10 +4,10 @@ import json
 import shutil
 import zipfile
 
-from harness import eventually, returning
+from harness import Caller, eventually, returning
 from harness.bucket import stored_zips
 from harness.etcd import SMALL
-from test_backup import back_up_and_stop, follow
+from test_backup import KEYS, back_up_and_stop, follow, restore_in_place
 
 
 def with_origin(backup, name, **changes):
@@ -65,3 +65,17 @@ def test_an_etcd_that_replaces_a_lost_one_collects_only_its_own_code(own_cluster
 
     eventually(lambda: stored_zips(cluster) <= inherited)
     assert stored_zips(cluster) == inherited != set()
+
+
+def test_a_key_that_was_revoked_after_the_backup_stays_revoked(own_cluster, tmp_path):
+    cluster = own_cluster(*SMALL)
+    tenant = cluster.new_tenant()
+    leaked = Caller(cluster, tenant.http("POST", KEYS).json())
+    cluster.cli("backup", tmp_path / "backup")
+    assert tenant.http("DELETE", f"{KEYS}/{leaked.access_key_id}").status == 204
+    eventually(lambda: [it for it in cluster.dir.glob("data/bucket/revoked-keys/*") if "#" not in it.name])
+
+    restore_in_place(cluster, tmp_path / "backup")
+
+    eventually(lambda: tenant.http("GET", KEYS).status == 200)
+    assert leaked.http("GET", KEYS).status == 403

@@ -11,3 +11,5 @@
 **Test:** `a_throttled_call_backs_off_until_it_is_taken` in `crates/bucket/src/hedge.rs`.
 
 **Cost:** A bucket that always throttles fails a call after 7 s.
+
+**Tried in vain:** Looking only for the word `SlowDown`. A deploy begins with a HEAD, whose answer has no body, so any 503 counts.

@@ -23,8 +23,8 @@ const MIN_BYTES_PER_S: f64 = 2e6;
 const MIN_ATTEMPTS: usize = 3;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
-/// How stores ask for fewer calls. `object_store` gives an answer's status and body only as text.
-const THROTTLING: [&str; 3] = ["SlowDown", "503 Slow Down", "429 Too Many Requests"];
+/// How stores ask for fewer calls. `object_store` gives an answer's status and body only as text, and a HEAD has no body.
+const THROTTLING: [&str; 3] = ["SlowDown", "503 Service Unavailable", "429 Too Many Requests"];
 
 /// Hashing and TLS run here, so that they never hold up a node's own thread.
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
@@ -214,7 +214,7 @@ mod tests {
         let (began, calls) = (Instant::now(), &AtomicUsize::new(0));
         let attempt = |_| async move {
             calls.fetch_add(1, Ordering::Relaxed);
-            if began.elapsed() < Duration::from_secs(4) { Err("<Code>SlowDown</Code>") } else { Ok(()) }
+            if began.elapsed() < Duration::from_secs(4) { Err("503 Service Unavailable") } else { Ok(()) }
         };
 
         assert!(Hedger::default().race(1, 0, attempt).await.is_ok());

@@ -19,13 +19,14 @@ pub struct BucketHealth {
 }
 
 impl BucketHealth {
-    /// Probes the bucket and collects unused code from now on.
+    /// Probes the bucket, collects unused code and records revoked keys from now on.
     pub fn watch(
         config: &NodeConfig,
         bucket: Bucket,
         mirror: Mirror,
         is_migrated: watch::Receiver<bool>,
     ) -> Self {
+        tokio::spawn(blobs::backup::revocations::keep_recording(bucket.clone(), mirror.clone()));
         let missing_code = blobs::collection::start(bucket.clone(), mirror, is_migrated, &config.settings);
         let (location, node) = (bucket.location().to_owned(), config.node.name.clone());
         let (report, error) = watch::channel(None);

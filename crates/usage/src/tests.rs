@@ -577,3 +577,15 @@ async fn minutes_are_overdue_while_every_node_is_silent_or_a_worker_that_has_had
     send("worker", worker.report(10, true)).await;
     assert_eq!(overdue(0).await, []);
 }
+
+#[tokio::test]
+#[should_panic(expected = "journal/bugs/new_workers_waiting_counts_are_called_complete.md")]
+async fn a_worker_that_has_never_been_heard_is_overdue() {
+    let lease_ages = Box::new(|| Box::pin(async { [("worker".to_owned(), 300_u64)].into() }) as _);
+    let reporters = Reporters { workers: vec!["worker".into()], others: Vec::new(), lease_ages };
+    let cluster = Cluster::new();
+
+    let overdue = cluster.store.overdue(&reporters).await.unwrap();
+
+    assert!(!overdue.is_empty(), "journal/bugs/new_workers_waiting_counts_are_called_complete.md");
+}

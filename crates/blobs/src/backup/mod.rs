@@ -5,6 +5,7 @@
 
 mod code_folder;
 mod origin;
+pub mod revocations;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, HashMap};
@@ -68,6 +69,10 @@ pub async fn save(
     let (etcd, store) = (Etcd::connect(config).await?, CodeStore::connect(config)?);
     let (records, catalog) = read_all(&etcd).await?;
     ensure!(!catalog.is_being_restored, "a restore of this cluster has not finished");
+    // A full bucket must not stop a backup.
+    if let Err(error) = revocations::note_backup(store.bucket()?).await {
+        wire::report_failure("record_revocations", "bucket", &error);
+    }
     let mut archive = ZipWriter::new(file);
     let text: BTreeMap<_, _> =
         records.iter().map(|(key, value)| (key, BASE64_STANDARD.encode(value))).collect();
@@ -181,9 +186,12 @@ pub async fn restore(
     }
     restore.write().await?;
 
+    let revoked = revocations::revoked_keys(store.bucket()?).await?;
+    let is_revoked_since =
+        |key: &str| matches!(Key::mirrored(key), Some(Key::Access(id)) if revoked.contains(id));
     let of_stage = |stage| {
         let saved = &saved;
-        records.iter().filter(move |(key, _)| stage_of(key, saved) == Some(stage))
+        records.iter().filter(move |(key, _)| stage_of(key, saved) == Some(stage) && !is_revoked_since(key))
     };
     let (mut count, mut bytes) = (0, 0);
     for (key, sealed) in of_stage(Stage::Accounts).chain(of_stage(Stage::Access)) {

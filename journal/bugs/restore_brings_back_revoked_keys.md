@@ -1,0 +1,18 @@
+# A restore brought back revoked keys
+
+**Found by:** It was on record in `docs/recovery.md`.
+
+**Showed:** A tenant's key that was revoked after the backup worked again.
+
+**Cause:** Only etcd knew of the revocation.
+
+**Fix:** Control nodes copy each revocation to the bucket as they see it, and a restore leaves those keys out. Only keys that a
+backup may hold are recorded.
+
+**Test:** `tests/test_restore_checks.py`.
+
+**Cost:** An empty object for each backup, and for each such key and control node.
+
+**Not done, or tried in vain:** If the bucket is lost with etcd, nothing is left that knows. A revocation is also missed if every
+control node stops before the bucket has taken it.
+Comparing the keys once a second missed one that was made, saved and revoked within that second.
