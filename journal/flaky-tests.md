@@ -184,3 +184,19 @@ when the broker was paused, and waited its whole minute.
 | `test_a_neighbours_unpacked_files_leave_room_for_a_run` | [Three faults](neighbours.md) of the cache of code | Fixed in the system |
 | `test_no_more_starts_are_begun_for_inits_that_wait_for_a_core` | The test made a file in a sandbox's `/tmp` as root. If the template was ready in time the sandbox was a clone, in whose `/tmp` root has no ID. A forced clone gave `EOVERFLOW`, and a fresh process did not | The file is made as the sandbox's user. No assertion changed |
 | `test_failover`, `test_stale_host` | Seen only at a load of up to 220. The lab sends at a fixed rate, so this is probably [starvation](bugs/starved_machine_fails_invokes.md), but neither run was traced | Unchanged, and open |
+
+## A reading of the tests that changed after 0.3.0
+
+The reader was a model that had written none of them. It ran nothing.
+
+| Test | As strict? |
+|---|---|
+| `test_damage_under_a_running_store_is_repaired`, for sealed events | No. The damage spared the marker, so finding that proved no repair. It damages the marker again, in the form that the reader gave |
+| The rest of that file, and the lab's `disks` | Yes. They find the message by what is not sealed, and still flip one bit |
+| Three tests of paused workers, in `test_zones.py` and `test_outages.py` | Yes. Any process of the run's sandbox counts. Templates are spared by design, and `--force` is only set-up |
+| The simulator's judge of limits, and the planted bugs | Yes. It drops only a double count, which was a bug |
+| `an_init_that_outlasts_its_invoke_serves_the_next` | **Its budget went from 0.5 s to 1 s.** The old case is refused by design, and has no test |
+| `usage()` in `test_history.py` | **Slightly less.** Nothing tests the default range |
+| Filters, secrets' old versions, deleting a log group, a Node clone's threads, a deploy at a concurrency of 0 | Yes. Each asserted the faulty behaviour, and asserts the new one as exactly |
+| `test_so_is_the_one_error_that_7454c13_saved` | Yes, and [the cause](bugs/saved_folders_logs_expire.md) is confirmed. No result was found to depend on the date before 2095 |
+| The others | Yes. Renames, set-up and added checks |

@@ -9,7 +9,7 @@ from uuid import UUID
 import pytest
 from harness import eventually, run
 from harness.events import dead_letters, deploy, send
-from harness.stores import STORES, Scene, blocks, flip, messages
+from harness.stores import STORES, Scene, blocks, flip, messages, overwrite
 
 
 @pytest.fixture
@@ -80,7 +80,9 @@ def test_damage_under_a_running_store_is_repaired(scene):
     first = send_marked(scene)
     scene.send()
     damages = [
-        lambda file, offset: flip(file, offset + 500, 0),
+        lambda file, offset: overwrite(
+            file, offset, file.read_bytes()[offset:].replace(first, bytes([first[0] ^ 1]) + first[1:])
+        ),
         lambda file, offset: os.truncate(file, offset),
         lambda file, offset: file.unlink(),
     ]
