@@ -20,14 +20,14 @@ def contents(folder):
     return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
 
 
-@pytest.mark.parametrize("line", ["-e ../shared", "shared @ {uri}", "../shared[all]; os_name == 'posix'"])
+@pytest.mark.parametrize("line", ["-e ../common", "common @ {uri}", "../common[all]; os_name == 'posix'"])
 def test_a_second_deploy_ships_what_a_first_would(client, cli, folder, tmp_path, line):
     cli("init")
-    shared, draw, files = tmp_path / "shared", random.Random(line), {}
-    write(folder, {"requirements.txt": line.format(uri=shared.as_uri())})
+    common, draw, files = tmp_path / "common", random.Random(line), {}
+    write(folder, {"requirements.txt": line.format(uri=common.as_uri())})
 
     def deploy():
-        write(shared, files | {"pyproject.toml": SETUPTOOLS.format("shared")})
+        write(common, files | {"pyproject.toml": SETUPTOOLS.format("common")})
         before = contents(tmp_path)
         cli("deploy")
         assert contents(tmp_path) == before
@@ -35,21 +35,21 @@ def test_a_second_deploy_ships_what_a_first_would(client, cli, folder, tmp_path,
 
     hashes = set()
     for edit in range(3):
-        shutil.rmtree(shared / "src", ignore_errors=True)
+        shutil.rmtree(common / "src", ignore_errors=True)
         names = draw.sample(["prices.py", "prices/__init__.py", "seats.py", "seats/rows.py", "tax.py"], 2)
-        files = {f"src/shared/{name}": f"EDIT = {edit}" for name in names}
+        files = {f"src/common/{name}": f"EDIT = {edit}" for name in names}
         hashes.add(again := deploy())
-    shutil.rmtree(shared)
+    shutil.rmtree(common)
 
     assert len(hashes) == 3 and deploy() == again
 
 
-@pytest.mark.parametrize("line", ["../shared", "../outer"])
+@pytest.mark.parametrize("line", ["../common", "../outer"])
 def test_what_an_earlier_build_left_in_a_package_is_not_shipped(cli, folder, tmp_path, line):
     cli("init")
-    shared = {"pyproject.toml": SETUPTOOLS.format("shared"), "src/prices.py": "SEAT = 80"}
-    write(tmp_path / "shared", shared | {"build/lib/prices/__init__.py": "SEAT = 100"})
-    needs = f'dependencies = ["shared @ {(tmp_path / "shared").as_uri()}"]'
+    common = {"pyproject.toml": SETUPTOOLS.format("common"), "src/prices.py": "SEAT = 80"}
+    write(tmp_path / "common", common | {"build/lib/prices/__init__.py": "SEAT = 100"})
+    needs = f'dependencies = ["common @ {(tmp_path / "common").as_uri()}"]'
     write(tmp_path / "outer", {"pyproject.toml": SETUPTOOLS.format("outer") + needs})
     write(folder, {"requirements.txt": line})
     answer_with(folder, "__import__('prices').SEAT")
@@ -59,9 +59,9 @@ def test_what_an_earlier_build_left_in_a_package_is_not_shipped(cli, folder, tmp
 
 def test_a_packages_build_can_read_what_lies_around_it(cli, folder, tmp_path):
     cli("init")
-    setup = "import setuptools; setuptools.setup(name='shared', version=open('../VERSION').read())"
-    write(tmp_path, {"VERSION": "7", "shared/setup.py": setup, "shop/requirements.txt": "../shared"})
-    answer_with(folder, "__import__('importlib.metadata').metadata.version('shared')")
+    setup = "import setuptools; setuptools.setup(name='common', version=open('../VERSION').read())"
+    write(tmp_path, {"VERSION": "7", "common/setup.py": setup, "shop/requirements.txt": "../common"})
+    answer_with(folder, "__import__('importlib.metadata').metadata.version('common')")
 
     assert deployed(cli) == "7"
 
@@ -217,11 +217,11 @@ def test_a_program_is_built_and_its_sources_are_left_alone(tenant, folder, files
 
 def test_a_commit_of_a_local_repository_is_not_replaced_by_its_folder(cli, folder, tmp_path):
     cli("init")
-    shared = tmp_path / "shared"
-    write(shared, {"pyproject.toml": SETUPTOOLS.format("shared"), "prices.py": "SEAT = 80"})
+    common = tmp_path / "common"
+    write(common, {"pyproject.toml": SETUPTOOLS.format("common"), "prices.py": "SEAT = 80"})
     for command in "init -b main", "add .", "-c user.name=test -c user.email=test@shop.test commit -m First":
-        run("git", *command.split(), cwd=shared)
-    write(tmp_path, {"shared/prices.py": "SEAT = 1", "shop/requirements.txt": f"git+{shared.as_uri()}@main"})
+        run("git", *command.split(), cwd=common)
+    write(tmp_path, {"common/prices.py": "SEAT = 1", "shop/requirements.txt": f"git+{common.as_uri()}@main"})
     answer_with(folder, "__import__('prices').SEAT")
 
     assert deployed(cli) == 80
@@ -241,32 +241,32 @@ def test_a_source_that_an_install_script_would_change_is_refused(tenant, cli, fo
 
 def test_hatch_leaves_out_what_git_ignores(cli, folder, tmp_path):
     cli("init")
-    hatch = SETUPTOOLS.format("shared").replace(
+    hatch = SETUPTOOLS.format("common").replace(
         '"setuptools"]', '"hatchling"]\nbuild-backend = "hatchling.build"'
     )
-    sources = {"shared/__init__.py": "", "shared/local.py": ""}
-    write(tmp_path / "shared", sources | {"pyproject.toml": hatch, ".gitignore": ".cache\nlocal.py\n"})
-    write(folder, {"requirements.txt": "../shared"})
-    answer_with(folder, "__import__('glob').glob('shared/*.py')")
+    sources = {"common/__init__.py": "", "common/local.py": ""}
+    write(tmp_path / "common", sources | {"pyproject.toml": hatch, ".gitignore": ".cache\nlocal.py\n"})
+    write(folder, {"requirements.txt": "../common"})
+    answer_with(folder, "__import__('glob').glob('common/*.py')")
 
-    assert deployed(cli) == ["shared/__init__.py"]
+    assert deployed(cli) == ["common/__init__.py"]
 
 
-@pytest.mark.parametrize("path", ["../shared", "{tmp}/shared"])
+@pytest.mark.parametrize("path", ["../common", "{tmp}/common"])
 def test_packages_that_name_each_other_give_the_same_zip_each_time(cli, folder, tmp_path, path):
     cli("init")
     uri = f"pathlib.Path({path.format(tmp=tmp_path)!r}).resolve().as_uri()"
     setup = (
-        f"import pathlib, setuptools; setuptools.setup(name='outer', install_requires=['shared @ ' + {uri}])"
+        f"import pathlib, setuptools; setuptools.setup(name='outer', install_requires=['common @ ' + {uri}])"
     )
     write(
-        tmp_path / "shared",
-        {"pyproject.toml": SETUPTOOLS.format("shared"), "src/shared/build/lib/seat.py": ""},
+        tmp_path / "common",
+        {"pyproject.toml": SETUPTOOLS.format("common"), "src/common/build/lib/seat.py": ""},
     )
-    write(tmp_path, {"outer/setup.py": setup, "shop/requirements.txt": "../shared\n../outer"})
-    answer_with(folder, "__import__('glob').glob('shared/*/*/*.py')")
+    write(tmp_path, {"outer/setup.py": setup, "shop/requirements.txt": "../common\n../outer"})
+    answer_with(folder, "__import__('glob').glob('common/*/*/*.py')")
 
-    assert deployed(cli) == ["shared/build/lib/seat.py"]
+    assert deployed(cli) == ["common/build/lib/seat.py"]
     assert cli("deploy")["version"] == "1"
 
 
@@ -282,13 +282,13 @@ def test_an_install_script_can_run_a_hidden_file(cli, folder):
 
 def test_a_module_that_moved_between_two_packages_is_shipped(cli, folder, tmp_path):
     cli("init")
-    shared = {
-        "pyproject.toml": SETUPTOOLS.format("shared"),
+    common = {
+        "pyproject.toml": SETUPTOOLS.format("common"),
         "src/seats.py": "",
         "build/lib/prices.py": "SEAT = 100",
     }
-    write(tmp_path / "shared", shared)
-    needs = f'dependencies = ["shared @ {(tmp_path / "shared").as_uri()}"]'
+    write(tmp_path / "common", common)
+    needs = f'dependencies = ["common @ {(tmp_path / "common").as_uri()}"]'
     write(
         tmp_path / "outer",
         {"pyproject.toml": SETUPTOOLS.format("outer") + needs, "src/prices.py": "SEAT = 80"},
