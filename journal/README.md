@@ -619,6 +619,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [wait_for_owner_is_blamed_on_function](bugs/wait_for_owner_is_blamed_on_function.md): A wait for the owner was reported as the function's timeout
 - [waking_worker_deposes_owner](bugs/waking_worker_deposes_owner.md): A worker that woke from a pause deposed a healthy owner
 - [watched_socket_stalls_worker](bugs/watched_socket_stalls_worker.md): A much-watched socket stalled the worker
+- [woken_dispatcher_ignores_answer](bugs/woken_dispatcher_ignores_answer.md): A dispatcher that woke after a run's deadline ignored the answer that was waiting
 - [worker_crashes_node_clone](bugs/worker_crashes_node_clone.md): Starting a Worker could crash or hang a Node 24 clone
 - [worker_restarts_stop_partition_while_etcd_is_down](bugs/worker_restarts_stop_partition_while_etcd_is_down.md): With etcd down, two workers' restarts in turn stopped their partition
 - [worker_without_stores_starts_replaced_runtime](bugs/worker_without_stores_starts_replaced_runtime.md): A worker that came back while the stores were down started a replaced runtime

@@ -96,7 +96,8 @@ def test_dead_letters_are_found_by_alias_and_by_arn(tenant):
     assert dead(tenant) == {latest}
 
 
-def test_a_dispatcher_that_wakes_from_a_pause_does_not_undo_a_redrive(own_cluster):
+@pytest.mark.parametrize("outlasts_deadline", [False, True])
+def test_a_dispatcher_that_wakes_from_a_pause_does_not_undo_a_redrive(own_cluster, outlasts_deadline):
     cluster = own_cluster("--workers", 1, "--partitions", 1)
     tenant, mail = cluster.new_tenant(), {"FunctionName": "mail"}
     deploy(tenant, "alarm")
@@ -111,6 +112,9 @@ def test_a_dispatcher_that_wakes_from_a_pause_does_not_undo_a_redrive(own_cluste
     eventually(lambda: cluster.metric("dispatcher", "lanternfish_event_replicas_whole") == 8 * 3)
     event = send(tenant, {"sleep": 2})
     eventually(lambda: runs(tenant))
+    if outlasts_deadline:
+        # Once the run is noted, the successor waits for its timeout.
+        eventually(lambda: cluster.metric("dispatcher", "lanternfish_event_notes_written_total"))
     with paused(cluster, eventually(lambda: next(filter(has_it, cluster.nodes("dispatcher")), None))):
         eventually(lambda: tenant.http("GET", PATH).json().get("dead_letters"))
         tenant.client.put_function_concurrency(**mail, ReservedConcurrentExecutions=0)

@@ -16,6 +16,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 const SCAN_INTERVAL: Duration = Duration::from_millis(200);
 const NEAR: Duration = Duration::from_millis(500);
+/// A deadline that is noticed this late passed while the thread was stopped.
+const STALL: Duration = Duration::from_millis(200);
 /// One burst must not pin its memory for ever.
 const MAX_KEPT_WHEN_EMPTY: usize = 1024;
 
@@ -60,7 +62,12 @@ impl Deadlines {
             }
             let expiry = async move {
                 sleep_until(deadline).await;
-                yield_now().await;
+                if deadline.elapsed() > STALL {
+                    // A yield ends at its next poll, which our caller may make before any socket has been read.
+                    _ = spawn_local(yield_now()).await;
+                } else {
+                    yield_now().await;
+                }
                 None
             };
             timer.get_or_insert_with(|| Box::pin(expiry)).as_mut().poll(context)
