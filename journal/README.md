@@ -172,6 +172,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [long_calls_outlast_the_freeze](bugs/long_calls_outlast_the_freeze.md): On older kernels, long system calls outlast a kill
 - [long_chain_is_stopped_early](bugs/long_chain_is_stopped_early.md): A chain through over 1,000 functions can be stopped before any has run 16 times
 - [long_runs_keep_borrowed_seats](bugs/long_runs_keep_borrowed_seats.md): Long runs keep a neighbour from its share of seats
+- [lost_segment_stops_log_migration](bugs/lost_segment_stops_log_migration.md): A lost segment stops the migration of 0.1.0's logs
 - [memory_is_overcommitted](bugs/memory_is_overcommitted.md): On a worker that has run out of memory, a tenant can still lose runs for another's growth
 - [moving_tenant_gets_503](bugs/moving_tenant_gets_503.md): A tenant that is moving can get 503
 - [new_workers_waiting_counts_are_called_complete](bugs/new_workers_waiting_counts_are_called_complete.md): Open: no warning for a worker that has never reached a control node

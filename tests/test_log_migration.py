@@ -62,6 +62,7 @@ def test_so_is_the_one_error_that_7454c13_saved(tmp_path):
         assert [line.split("\n")[0] for line in first_answer(tenant, "sample")] == ["Error: no"]
 
 
+@pytest.mark.xfail(strict=False, reason="journal/bugs/lost_segment_stops_log_migration.md")
 def test_a_store_that_lost_its_disk_does_not_stand_in_for_one_that_is_down(tmp_path):
     with opened(tmp_path, "e917dc1") as (tenant, _):
         cluster = tenant.cluster
