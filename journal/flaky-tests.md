@@ -200,3 +200,9 @@ The reader was a model that had written none of them. It ran nothing.
 | Filters, secrets' old versions, deleting a log group, a Node clone's threads, a deploy at a concurrency of 0 | Yes. Each asserted the faulty behaviour, and asserts the new one as exactly |
 | `test_so_is_the_one_error_that_7454c13_saved` | Yes, and [the cause](bugs/saved_folders_logs_expire.md) is confirmed. No result was found to depend on the date before 2095 |
 | The others | Yes. Renames, set-up and added checks |
+
+## A full disk
+
+One CI run failed 1,313 tests with `ENOSPC`, from about 100 s into the clusters' tests. A run then took about 38 GB: 12 for debug builds, 5 for the rest of `target/`, 4 for package caches, 14 for clusters (half of that the shared one's code), and 3 for pytest's own folders.
+No test ran away with the disk, so that machine most likely began with under 30 GB free. CI now builds without debug information or incremental state, and pytest keeps only failed tests' folders.
+Each failure is also written at once to `failures.txt` beside the clusters' logs, as several messages had been lost with runs that were cut short.

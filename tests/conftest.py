@@ -7,6 +7,7 @@ breaks nodes starts a cluster of its own.
 import os
 import shutil
 import tempfile
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -37,6 +38,13 @@ def pytest_runtestloop(session):
         return (yield)
     with stalling(Path(os.environ["LANTERNFISH_TEST_DIR"])):
         return (yield)
+
+
+def pytest_runtest_logreport(report):
+    """pytest prints failures only at its end, which a run that is cut short never reaches."""
+    if report.failed and "PYTEST_XDIST_WORKER" not in os.environ:
+        with suppress(OSError), Path(os.environ["LANTERNFISH_TEST_DIR"], "failures.txt").open("a") as file:
+            print(report.nodeid, report.longreprtext, "", sep="\n", file=file)
 
 
 def pytest_sessionfinish(session, exitstatus):
