@@ -217,3 +217,12 @@ def test_a_peer_of_release_0_1_0_is_refused_in_plain_words(cluster):
 
 def test_a_machines_file_holds_no_default_that_another_release_might_lack(cluster):
     assert json.loads((cluster.dir / "machine.json").read_text())["settings"].keys() <= {"bucket"}
+
+
+def test_a_zone_is_not_drained_by_a_program_that_is_newer_than_control(own_cluster):
+    cluster = own_cluster("--zones", 3, "--partitions", 1, "--workers", 3)
+
+    done = run(*NEXT, "zone", "drain", "zone-0", "--dir", cluster.dir, check=False)
+
+    assert done.returncode == 1 and "upgrade the control nodes first" in done.stderr
+    assert not any(host["order"] for host in cluster.status()["hosts"])

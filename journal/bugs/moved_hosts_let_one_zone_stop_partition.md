@@ -16,4 +16,4 @@
 
 **The first fix missed two cases,** which a model found by testing it. A move while a zone was drained passed, and left that zone with most hosts once it was resumed. So a move is also judged with every host back. And a drain could leave a roster that was mostly dead.
 
-**Left:** until the control nodes have been upgraded, this release's `zone drain` is not checked, and its `partition take --host` is refused.
+**It also left `zone drain` unchecked** until the control nodes were upgraded. The command now refuses while one of them is older than it (`test_upgrades.py::test_a_zone_is_not_drained_by_a_program_that_is_newer_than_control`). Until then, use the older program for that and for `partition take --host`.

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
-use model::{HostOrder, Role};
+use model::{HostOrder, Release, Role};
 use protocol::Condition;
 
 use super::partitions::hand_over;
@@ -15,6 +15,7 @@ use super::wait;
 use super::workers::{give_order, once_missed, send_order};
 use crate::folder::Folder;
 use crate::machine::Health;
+use crate::node::NodeVersion;
 use crate::output::say;
 
 /// A host that has had no owner for this long has ended its runs.
@@ -60,6 +61,7 @@ impl ZoneCommand {
         let workers: BTreeSet<_> = inside(Role::Worker).collect();
         let mut hand_overs = Vec::new();
         if order == Some(HostOrder::Drain) {
+            check_control_is_upgraded(&dir).await?;
             let is_heir = |node: &&NodeRow| {
                 node.role == Role::Placement && node.state == Health::Ready && !is_inside(node)
             };
@@ -87,6 +89,22 @@ impl ZoneCommand {
         say!("Zone {name} {outcome}.");
         Ok(())
     }
+}
+
+/// Control judges whether the rest of the cluster can do without the zone, by its own release's rules.
+async fn check_control_is_upgraded(dir: &Path) -> Result<()> {
+    let ours = Release::current();
+    for (node, version) in NodeVersion::ask_all(dir).await? {
+        if let Some(NodeVersion { release, .. }) = version.filter(|_| node.role == Role::Control) {
+            ensure!(
+                release.protocol >= ours.protocol,
+                "{} still runs {}; drain the zone with that release's program, or upgrade the control nodes first",
+                node.name,
+                release.number
+            );
+        }
+    }
+    Ok(())
 }
 
 /// A retired host's slots are free at once, and a zone that seems dead may only be cut off or paused. So its hosts are
