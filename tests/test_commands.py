@@ -10,6 +10,7 @@ import subprocess
 import tarfile
 import zipfile
 from concurrent.futures import ThreadPoolExecutor
+from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
 import pytest
@@ -827,6 +828,30 @@ def test_logs_follow_prints_each_line_once_as_it_comes(tenant):
 
     assert "order 0" in tenant.cli("logs", "sample", "--since", "1d").stdout
     assert tenant.cli("logs", "sample", "--until", "2020-01-01T00:00Z").stdout == ""
+
+
+def test_logs_follow_outlasts_a_load_balancers_errors(tenant):
+    statuses = [502, 503, 504, 429]
+    page = {"lines": [{"time": "now", "message": "it is back"}]}
+
+    class Balancer(BaseHTTPRequestHandler):
+        def do_GET(self):
+            status = statuses.pop() if statuses else 200
+            self.send_response(status)
+            self.end_headers()
+            self.wfile.write(json.dumps(page).encode() if status == 200 else b"<html>No server</html>")
+
+    with HTTPServer(("127.0.0.1", 0), Balancer) as balancer:
+        env = tenant.env | {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{balancer.server_port}"}
+        command, balancer.timeout = [BINARY, "logs", "sample", "--follow"], 30
+        with subprocess.Popen(command, env=env, stdout=subprocess.PIPE) as following:
+            try:
+                for _ in range(len(statuses) + 1):
+                    assert following.poll() is None
+                    balancer.handle_request()
+                assert b"it is back" in following.stdout.readline()
+            finally:
+                following.kill()
 
 
 @pytest.mark.parametrize("command", ["status", "status --json", "tenant list"])

@@ -186,20 +186,21 @@ impl Api {
             let is_read = request.method() == Method::GET || logs_signer.is_some();
             let patience = Duration::from_secs(if Some(endpoint) == endpoints.last() { 50 } else { 10 });
             *signed.timeout_mut() = Some(if is_read { patience } else { longest_wait(&request) });
-            match self.http.execute(signed).and_then(read_whole).await {
+            let cause = match self.http.execute(signed).and_then(read_whole).await {
+                Ok(answer) if is_read && is_from_a_busy_proxy(&answer) => {
+                    format!("a proxy answered {}", answer.status())
+                }
                 Ok(answer) => {
                     last_to_answer().clone_from(endpoint);
                     return self.note_changes(is_read, accept(answer));
                 }
-                Err(error) if error.is_connect() || is_read => {
-                    let cause = anyhow!(error).root_cause().to_string();
-                    let endpoint = self.addresses.get(endpoint).map_or(endpoint.clone(), ToString::to_string);
-                    failure = Unreachable { endpoint, cause }.into();
-                }
+                Err(error) if error.is_connect() || is_read => anyhow!(error).root_cause().to_string(),
                 Err(error) => {
                     return Err(error).context("no answer came, so the call may or may not have worked");
                 }
-            }
+            };
+            let endpoint = self.addresses.get(endpoint).map_or(endpoint.clone(), ToString::to_string);
+            failure = Unreachable { endpoint, cause }.into();
         }
         Err(failure)
     }
@@ -244,6 +245,12 @@ fn longest_wait(request: &Request<Bytes>) -> Duration {
 async fn read_whole(answer: reqwest::Response) -> reqwest::Result<Response<Bytes>> {
     let (head, body) = Response::<reqwest::Body>::from(answer).into_parts();
     Ok(Response::from_parts(head, body.collect().await?.to_bytes()))
+}
+
+fn is_from_a_busy_proxy(answer: &Response<Bytes>) -> bool {
+    let status = answer.status();
+    (status.is_server_error() || status == http::StatusCode::TOO_MANY_REQUESTS)
+        && !answer.headers().contains_key("x-amzn-errortype")
 }
 
 fn accept(answer: Response<Bytes>) -> Result<Response<Bytes>> {
