@@ -227,16 +227,62 @@ def test_a_commit_of_a_local_repository_is_not_replaced_by_its_folder(cli, folde
     assert deployed(cli) == 80
 
 
-def test_a_source_that_an_install_script_would_change_is_refused(tenant, cli, folder):
+def test_a_source_is_bundled_as_an_install_script_leaves_it(cli, folder, tmp_path):
+    cli("init", "node")
+    (folder / "index.mjs").unlink()
+    handler = "import { price } from '@/price'\nimport { tax } from '../tax'\n"
+    handler += "export const handler = async () => price + tax"
+    manifest = {"scripts": {"prepare": "echo export const price = 80 > price.ts"}}
+    write(folder, {"index.ts": handler, "price.ts": "export const price = 100", "package.json": manifest})
+    settings = {"extends": "../tsconfig.base.json", "compilerOptions": {"paths": {"@/*": ["./*"]}}}
+    write(
+        tmp_path, {"tax.ts": "export const tax = 8", "tsconfig.base.json": {}, "shop/tsconfig.json": settings}
+    )
+    before = contents(tmp_path)
+
+    assert deployed(cli) == 88
+    assert cli("deploy")["version"] == "1"
+    assert contents(tmp_path) == before
+
+
+def test_a_source_that_an_install_script_gives_other_imports_is_refused(tenant, cli, folder):
     cli("init", "node")
     (folder / "index.mjs").unlink()
     handler = "import { price } from './price'\nexport const handler = async () => price"
-    manifest = {"scripts": {"prepare": "echo export const price = 80 > price.ts"}}
-    write(folder, {"index.ts": handler, "price.ts": "export const price = 100", "package.json": manifest})
+    manifest = {"scripts": {"prepare": "echo \"export * from './sale'\" > price.ts"}}
+    sources = {"price.ts": "export const price = 100", "sale.ts": "export const price = 80"}
+    write(folder, sources | {"index.ts": handler, "package.json": manifest})
 
     assert "price.ts is out of date" in refusal(tenant, folder)
     run("npm", "run", "prepare", cwd=folder)
     assert deployed(cli) == 80
+
+
+def test_a_rust_source_that_is_put_back_with_its_old_time_is_built(tenant, folder):
+    manifest = '[package]\nname = "{}"\nedition = "2021"\n'
+    files = {
+        "Cargo.toml": manifest.format("parts") + '[dependencies]\nwords.path = "../words"\n[workspace]',
+        "src/main.rs": 'fn main() { println!("{}", words::WORD) }',
+        "../words/Cargo.toml": manifest.format("words"),
+    }
+    write(folder, files)
+
+    for word in "the newer word", "the older word":
+        write(folder, {"../words/src/lib.rs": f'pub const WORD: &str = "{word}";'})
+        os.utime(folder / "../words/src/lib.rs", (1, 1))
+        assert word in deploy_with(tenant, folder, None, runtime="provided.al2023").stderr
+    assert not (folder / "target").exists() and not (folder / "Cargo.lock").exists()
+
+
+def test_a_cargo_lock_that_is_out_of_date_is_refused(tenant, folder):
+    manifest = '[package]\nname = "{}"\nedition = "2021"\n[workspace]'
+    write(folder, {"Cargo.toml": manifest.format("parts"), "src/main.rs": "fn main() {}"})
+    run("cargo", "generate-lockfile", cwd=folder)
+    lock = (folder / "Cargo.lock").read_text()
+    write(folder, {"Cargo.toml": manifest.format("spares")})
+
+    assert "Cargo.lock" in deploy_with(tenant, folder, None, runtime="provided.al2023").stderr
+    assert (folder / "Cargo.lock").read_text() == lock
 
 
 def test_hatch_leaves_out_what_git_ignores(cli, folder, tmp_path):
@@ -270,14 +316,15 @@ def test_packages_that_name_each_other_give_the_same_zip_each_time(cli, folder, 
     assert cli("deploy")["version"] == "1"
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/install_scripts_lack_hidden_files.md")
 def test_an_install_script_can_run_a_hidden_file(cli, folder):
     cli("init", "node")
     write(
         folder, {".hooks/install.js": "", "package.json": {"scripts": {"prepare": "node .hooks/install.js"}}}
     )
+    listing = "import fs from 'fs'; export const handler = async () => fs.readdirSync('.')"
+    write(folder, {"index.mjs": listing})
 
-    assert cli("deploy")["version"] == "1"
+    assert ".hooks" not in deployed(cli)
 
 
 def test_a_module_that_moved_between_two_packages_is_shipped(cli, folder, tmp_path):
@@ -299,7 +346,6 @@ def test_a_module_that_moved_between_two_packages_is_shipped(cli, folder, tmp_pa
     assert deployed(cli) == 80
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/deploy_refuses_stamped_source.md")
 def test_a_generated_source_may_differ_each_time(cli, folder):
     cli("init", "node")
     (folder / "index.mjs").unlink()

@@ -113,3 +113,12 @@ def test_a_functions_own_words_are_not_taken_for_a_failed_init(tenant, cli, fold
     write(folder, {"handler.py": f"{slow}\nhandler = lambda *_: 'new'"})
 
     assert cli("deploy")["version"] == "2"
+
+
+def test_a_failed_init_is_shown_from_a_log_group_of_the_functions_own(tenant, client, folder):
+    deploy_with(tenant, folder, "good")
+    client.update_function_configuration(FunctionName="shop", LoggingConfig={"LogGroup": "/shop/api"})
+
+    write(folder, {"handler.py": "import missing"})
+
+    assert "No module named 'missing'" in refusal(tenant, folder)

@@ -6,8 +6,8 @@
 
 **Cause:** esbuild reads the project's folder, and the script then runs in the copy.
 
-**Fix:** `deploy` refuses if the scripts change a source of the bundle.
+**Fix:** `deploy` bundles again if the scripts change a source. The first fix refused instead, which [broke generators that write the time](deploy_refuses_stamped_source.md).
 
-**Test:** `test_deploy_sources.py::test_a_source_that_an_install_script_would_change_is_refused`.
+**Test:** `test_deploy_sources.py::test_a_source_is_bundled_as_an_install_script_leaves_it`.
 
-**Cost:** A generator that writes the time into its output is always refused.
+**Cost:** A second run of esbuild.

@@ -6,8 +6,10 @@
 
 **Cause:** [The check for stale sources](deploy_bundles_before_prepare_generates.md) compares what was bundled with what the script then writes.
 
-**Fix:** None yet. Bundling after the scripts, in the copy, would mend it, but must still find the files that `tsconfig.json` extends. The check stays, as stale code is worse than a refusal.
+**Fix:** If the scripts change a source, esbuild runs again in a twin of the project. That has the scripts' sources at the same paths, and links to all around them, so `tsconfig.json` finds what it extends. `deploy` refuses only if the handler then imports other files, which `npm install` mends.
 
-**Test:** `test_deploy_sources.py::test_a_generated_source_may_differ_each_time`, expected to fail.
+**Not chosen:** Bundling in the stage would silently lose a `tsconfig.json` above the project.
 
-**Cost:** None.
+**Test:** `test_deploy_sources.py::test_a_generated_source_may_differ_each_time` and `test_a_source_is_bundled_as_an_install_script_leaves_it`.
+
+**Cost:** A second run of esbuild, for such projects only.

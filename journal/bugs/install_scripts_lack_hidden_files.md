@@ -6,8 +6,10 @@
 
 **Cause:** Scripts run in the copy that is packed, which has no hidden files.
 
-**Fix:** None yet, and none was tried. `!.husky` in `.lanternfishignore` gets round it.
+**Fix:** A hidden folder that an install script names is lent to the copy, and removed before packing.
 
-**Test:** `test_deploy_sources.py::test_an_install_script_can_run_a_hidden_file`. It is expected to fail.
+**Not chosen:** Lending all hidden files would show `.env` to every package's scripts.
+
+**Test:** `test_deploy_sources.py::test_an_install_script_can_run_a_hidden_file`.
 
 **Cost:** None.

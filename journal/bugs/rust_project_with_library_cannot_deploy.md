@@ -10,4 +10,4 @@
 
 **Test:** `test_deploy_sources.py::test_a_program_is_built_and_its_sources_are_left_alone`.
 
-**Cost:** One more call of cargo. It still builds in the project's `target/`.
+**Cost:** One more call of cargo.

@@ -92,6 +92,14 @@ pub struct Configuration {
     #[serde(skip_serializing)]
     state_reason_code: Option<String>,
     pub snap_start: SnapStart,
+    #[serde(skip_serializing)]
+    pub logging_config: LoggingConfig,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+pub struct LoggingConfig {
+    pub log_group: String,
 }
 
 fn no_runtime() -> String {

@@ -8,7 +8,8 @@ use anyhow::{Context, Result};
 use indicatif::ProgressBar;
 use serde_json::Value;
 
-use super::pack::run;
+use super::pack::{lasting_folder, run};
+use crate::files;
 
 pub fn build_go(folder: &Path, stage: &Path, progress: &ProgressBar) -> Result<()> {
     progress.set_message("Building with go");
@@ -32,11 +33,8 @@ fn is_in_go_workspace(folder: &Path) -> Result<bool> {
 }
 
 /// The one that `cargo run` would choose.
-fn rust_program(folder: &Path) -> Result<String> {
-    let listing =
-        run(Command::new("cargo").args(["metadata", "--no-deps", "--format-version=1"]).current_dir(folder))?;
-    let (listing, manifest) =
-        (serde_json::from_str::<Value>(&listing)?, folder.canonicalize()?.join("Cargo.toml"));
+fn rust_program(folder: &Path, listing: &Value) -> Result<String> {
+    let manifest = folder.canonicalize()?.join("Cargo.toml");
     let mut packages = listing["packages"].as_array().into_iter().flatten();
     let package = packages.find(|it| it["manifest_path"].as_str() == manifest.to_str());
     let package =
@@ -47,19 +45,48 @@ fn rust_program(folder: &Path) -> Result<String> {
     Ok(name.context("the package needs exactly one program, or `default-run` in Cargo.toml")?.into())
 }
 
+/// Obeys the project's lock, and leaves none behind where there was none.
 pub fn build_rust(folder: &Path, stage: &Path, progress: &ProgressBar) -> Result<()> {
     progress.set_message("Building with cargo");
-    let mut cargo = Command::new("cargo");
+    let locate = ["locate-project", "--workspace", "--message-format=plain"];
+    let manifest = run(Command::new("cargo").args(locate).current_dir(folder))?;
+    let lock = Path::new(manifest.trim_end_matches('\n')).with_extension("lock");
+    let is_locked = lock.exists();
+    let built = run_cargo(folder, stage, is_locked);
+    if !is_locked {
+        _ = fs::remove_file(lock);
+    }
+    built
+}
+
+fn run_cargo(folder: &Path, stage: &Path, is_locked: bool) -> Result<()> {
+    let target = lasting_folder(stage).join("cargo");
+    // Projects share the folder, and their programs may have the same name.
+    let _turn = files::lock(&target.with_extension("lock"))?;
+    let command = |name: &str| {
+        let mut cargo = Command::new("cargo");
+        cargo.arg(name).args(is_locked.then_some("--locked")).current_dir(folder);
+        cargo.env("CARGO_TARGET_DIR", &target).env("CARGO_BUILD_BUILD_DIR", &target);
+        cargo
+    };
+    let listing = run(command("metadata").args(["--no-deps", "--format-version=1"]))?;
+    let program = rust_program(folder, &serde_json::from_str(&listing)?)?;
+    // cargo goes by the times of local files, and so misses one that was replaced by an older one.
+    let packages = run(command("tree").args(["--prefix=none", "--edges=normal,build", "--color=never"]))?;
+    let local = packages.lines().filter(|line| line.contains(" (/"));
+    let local = local.filter_map(|line| Some(format!("--package={}", line.split_once(' ')?.0)));
+    run(command("clean").arg("--release").args(local))?;
+
+    let mut cargo = command("rustc");
     // Static, as the workers' C library may be older than this machine's.
     cargo.args([
-        "rustc",
         "--release",
-        &format!("--bin={}", rust_program(folder)?),
+        &format!("--bin={program}"),
         "--message-format=json-render-diagnostics",
         "--",
         "-Ctarget-feature=+crt-static",
     ]);
-    let messages = run(cargo.current_dir(folder))?;
+    let messages = run(&mut cargo)?;
     let executable =
         |line| Some(serde_json::from_str::<Value>(line).ok()?["executable"].as_str()?.to_owned());
     let program = messages.lines().rev().find_map(executable).context("cargo built no program")?;

@@ -80,6 +80,7 @@ pub fn install(folder: &Path, runtime: Runtime, stage: &Path, progress: &Progres
             save_as_utf8(&copy, &copy)?;
         }
     }
+    let hidden = lend_hidden_folders(&folder, &manifest, stage)?;
     let verb = if stage.join(LOCK).exists() { "ci" } else { "install" };
     let npm =
         |arguments: &[&str]| run(npm_for(runtime, stage)?.args(arguments).args(FLAGS).current_dir(stage));
@@ -93,10 +94,39 @@ pub fn install(folder: &Path, runtime: Runtime, stage: &Path, progress: &Progres
         }
         done => done?,
     };
-    copies.iter().try_for_each(fs::remove_file)?;
+    for lent in copies.iter().chain(&hidden).filter(|it| it.exists()) {
+        if lent.is_dir() { fs::remove_dir_all(lent) } else { fs::remove_file(lent) }?;
+    }
     // It names the stage, which differs every time.
     _ = fs::remove_file(stage.join("node_modules/.package-lock.json"));
     remove_bin_links(stage)
+}
+
+/// Copies the hidden folders that the project's scripts name, as in `node .husky/install.mjs`. Returns the copies,
+/// which are not to be deployed.
+fn lend_hidden_folders(folder: &Path, manifest: &Value, stage: &Path) -> Result<Vec<PathBuf>> {
+    let scripts =
+        OWN_SCRIPTS.iter().chain(&["preinstall"]).filter_map(|name| manifest["scripts"][name].as_str());
+    let words =
+        scripts.flat_map(|script| script.split(|it: char| it.is_whitespace() || "\"'=;&|()".contains(it)));
+    let names = words.filter_map(|word| word.trim_start_matches("./").split_once('/')).map(|(name, _)| name);
+    let mut copies = Vec::new();
+    for name in names.filter(|name| name.starts_with('.') && !["..", ".git"].contains(name)) {
+        if !folder.join(name).is_dir() || stage.join(name).exists() {
+            continue;
+        }
+        copies.push(stage.join(name));
+        for entry in WalkBuilder::new(folder.join(name)).standard_filters(false).follow_links(true).build() {
+            let source = entry?.into_path();
+            let copy = stage.join(source.strip_prefix(folder)?);
+            if source.is_dir() {
+                fs::create_dir(copy)?;
+            } else if source.is_file() {
+                fs::copy(source, copy)?;
+            }
+        }
+    }
+    Ok(copies)
 }
 
 /// npm reads nothing from settings in UTF-16, and does not say so.

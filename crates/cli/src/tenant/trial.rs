@@ -90,7 +90,7 @@ async fn start(api: &Api, version: &Configuration, since_ms: &OnceCell<u64>) -> 
 /// What a sandbox of this version logged, if its init has failed.
 async fn failed_init(api: &Api, version: &Configuration, since_ms: u64) -> Result<Option<String>> {
     let read = async |mut query: Value| {
-        query["logGroupName"] = format!("/aws/lambda/{}", version.function_name).into();
+        query["logGroupName"] = version.logging_config.log_group.as_str().into();
         query["startTime"] = since_ms.into();
         let mut page = api.call_logs("FilterLogEvents", &query).await?;
         anyhow::Ok(serde_json::from_value::<Vec<Value>>(page["events"].take())?)

@@ -1,10 +1,12 @@
 //! Compiles a handler that is written in TypeScript, with esbuild. Like SAM and CDK, it does not check types.
 
+use std::collections::BTreeSet;
 use std::fs;
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use ignore::WalkBuilder;
 use indicatif::ProgressBar;
 use serde_json::Value;
@@ -26,31 +28,98 @@ const COMMON_JS_NAMES: [&str; 3] = [
 ];
 const OWN_LOCATION: [&str; 4] = ["__dirname", "__filename", "import.meta", "require.resolve(\"."];
 
-/// Bundles the handler with the project's other sources, if it is TypeScript. Packages are not bundled, because those with
-/// native code or data files would break. Returns the sources.
-pub fn compile(folder: &Path, handler: &str, stage: &Path, progress: &ProgressBar) -> Result<Vec<PathBuf>> {
+/// A handler and the project's other sources. Packages are not bundled, because those with native code or data files
+/// would break.
+pub struct Bundle {
+    source: PathBuf,
+    is_module: bool,
+    inputs: BTreeSet<PathBuf>,
+}
+
+/// Bundles the handler, if it is TypeScript.
+pub fn compile(folder: &Path, handler: &str, stage: &Path, progress: &ProgressBar) -> Result<Option<Bundle>> {
     let module = handler.rsplit_once('.').map_or(handler, |(module, _)| module);
     let file = |extension: &str| PathBuf::from(format!("./{module}.{extension}"));
     let exists = |extension: &&str| stage.join(file(extension)).exists();
-    let Some(extension) = ["ts", "mts", "cts"].into_iter().find(exists) else { return Ok(Vec::new()) };
+    let Some(extension) = ["ts", "mts", "cts"].into_iter().find(exists) else { return Ok(None) };
     if let Some(compiled) = ["js", "mjs", "cjs"].into_iter().find(exists) {
         return Err(ambiguous(&file(compiled), &file(extension)));
     }
-    progress.set_message("Compiling TypeScript");
     let is_module = extension == "mts" || (extension == "ts" && has_module_type(stage)?);
-    let (format, bundle) = if is_module { ("esm", file("mjs")) } else { ("cjs", file("cjs")) };
-    let (folder, bundle, inputs) =
-        (folder.canonicalize()?, stage.join(bundle), stage.with_file_name("inputs.json"));
+    let source = file(extension);
+    let inputs = run_esbuild(folder, &source, is_module, stage, progress)?;
+    Ok(Some(Bundle { source, is_module, inputs }))
+}
+
+impl Bundle {
+    /// esbuild read the project's own folder. If install scripts have since changed a source in the stage, it runs again.
+    pub fn refresh(&self, folder: &Path, stage: &Path, progress: &ProgressBar) -> Result<()> {
+        // The stage's manifest is saved anew as UTF-8.
+        let own = self.inputs.iter().filter(|it| !it.starts_with("..") && *it != Path::new("package.json"));
+        let changed =
+            Vec::from_iter(own.filter(|it| fs::read(folder.join(it)).ok() != fs::read(stage.join(it)).ok()));
+        let Some(first) = changed.first() else { return Ok(()) };
+        let again = || {
+            let twin = self.make_twin(&folder.canonicalize()?, &stage.with_file_name("twin"))?;
+            changed.iter().try_for_each(|it| fs::copy(stage.join(it), twin.join(it)).map(drop))?;
+            let inputs = run_esbuild(&twin, &self.source, self.is_module, stage, progress)?;
+            ensure!(inputs == self.inputs, "the handler then imports other files");
+            Ok(())
+        };
+        again().with_context(|| {
+            let name = first.display();
+            format!("{name} is out of date, since the project's install scripts change it; run `npm install` first")
+        })
+    }
+
+    /// Copies the sources and their settings to the same paths under `root`, and links all that lies beside them and
+    /// above. Returns the project's place there.
+    fn make_twin(&self, folder: &Path, root: &Path) -> Result<PathBuf> {
+        let twin = |path: &Path| root.join(path.strip_prefix("/").unwrap_or(path));
+        let sources = self.inputs.iter().map(|input| folder.join(input).canonicalize());
+        let sources = sources.collect::<Result<BTreeSet<_>, _>>()?;
+        let folders = sources.iter().flat_map(|source| source.ancestors().skip(1));
+        let folders = BTreeSet::from_iter(folders.chain(folder.ancestors()));
+        for folder in &folders {
+            fs::create_dir_all(twin(folder))?;
+            // A folder above may be one that can only be passed through.
+            for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
+                let path = entry.path();
+                let is_settings =
+                    entry.file_name().to_string_lossy().starts_with("tsconfig") && path.is_file();
+                if sources.contains(&path) || is_settings {
+                    fs::write(twin(&path), fs::read(&path)?)?;
+                } else if !folders.contains(&*path) {
+                    symlink(&path, twin(&path))?;
+                }
+            }
+        }
+        Ok(twin(folder))
+    }
+}
+
+/// Writes the bundle into the stage, and returns its sources.
+fn run_esbuild(
+    folder: &Path,
+    source: &Path,
+    is_module: bool,
+    stage: &Path,
+    progress: &ProgressBar,
+) -> Result<BTreeSet<PathBuf>> {
+    progress.set_message("Compiling TypeScript");
+    let (format, extension) = if is_module { ("esm", "mjs") } else { ("cjs", "cjs") };
+    let (folder, bundle, inputs) = (
+        folder.canonicalize()?,
+        stage.join(source.with_extension(extension)),
+        stage.with_file_name("inputs.json"),
+    );
 
     let own = folder.join("node_modules/.bin/esbuild");
     let mut esbuild = Command::new(if own.exists() { &own } else { Path::new("npx") });
     if !own.exists() {
         esbuild.args(["--yes", ESBUILD]);
     }
-    esbuild
-        .arg(file(extension))
-        .arg(format!("--outfile={}", bundle.display()))
-        .arg(format!("--format={format}"));
+    esbuild.arg(source).arg(format!("--outfile={}", bundle.display())).arg(format!("--format={format}"));
     esbuild.args(["--bundle", "--packages=external", "--platform=node", "--target=node20"]);
     esbuild.args(["--sourcemap", "--log-level=warning"]).arg(format!("--metafile={}", inputs.display()));
     esbuild.args(COMMON_JS_NAMES.iter().filter(|_| is_module));
@@ -62,26 +131,13 @@ pub fn compile(folder: &Path, handler: &str, stage: &Path, progress: &ProgressBa
         progress.suspend(|| note!("{warnings}"));
     }
     let inputs = files::read_json::<Value>(&inputs)?["inputs"].take();
-    let handler = Path::new(module.trim_start_matches("./"));
+    let handler = source.strip_prefix(".")?;
     check_none_asks_for_its_folder(&fs::read_to_string(&bundle)?, &inputs, handler)?;
-    let inputs: Vec<_> =
+    let inputs: BTreeSet<_> =
         inputs.as_object().into_iter().flatten().map(|(path, _)| PathBuf::from(path)).collect();
     inputs.iter().try_for_each(|input| check_input(input, &folder, stage))?;
     make_map_portable(&bundle.with_added_extension("map"), &folder, stage)?;
     Ok(inputs)
-}
-
-/// esbuild reads the project's own folder, and the project's install scripts run later, in the stage.
-pub fn check_inputs_are_unchanged(inputs: &[PathBuf], folder: &Path, stage: &Path) -> Result<()> {
-    // The stage's manifest is saved anew as UTF-8.
-    for input in inputs.iter().filter(|it| !it.starts_with("..") && *it != Path::new("package.json")) {
-        ensure!(
-            fs::read(folder.join(input)).ok() == fs::read(stage.join(input)).ok(),
-            "{} is out of date, since the project's install scripts change it; run `npm install` first",
-            input.display()
-        );
-    }
-    Ok(())
 }
 
 /// Refuses any script that lies beside its source, in the project or in a package that the project holds.
