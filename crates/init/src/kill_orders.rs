@@ -1,11 +1,11 @@
 //! A table in shared memory that lists a worker's runs, each with the time at which the guard is to kill its sandbox.
 //!
-//! By it, a worker that is stopped or starved loses only the sandboxes whose leases have ended. Those are killed through their
-//! cgroups, which can wait for a lock of the kernel's. So a child does that, and the guard kills every sandbox if the child is late.
+//! By it, a worker that is stopped or starved loses only the sandboxes whose leases have ended. Either way of killing those
+//! can block. So two children try one each, and the guard kills every sandbox if both are late.
 
 use std::ffi::OsString;
 use std::io;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU32;
@@ -17,7 +17,7 @@ use linux::{SharedMemory, sys};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::retry_on_intr;
-use rustix::process::{self, Pid, PidfdFlags, WaitOptions};
+use rustix::process::{self, Pid, PidfdFlags, WaitId, WaitIdOptions, WaitOptions};
 use rustix::thread::UnshareFlags;
 
 /// An order that has not been carried out this long after its time costs every sandbox.
@@ -26,6 +26,7 @@ pub const KILL_ORDER_TIMEOUT: Duration = Duration::from_millis(300);
 const STEP: Duration = Duration::from_millis(100);
 /// A state or a time, and then the path of a cgroup beneath the worker's, padded with zeroes.
 const WORDS_PER_ORDER: usize = 16;
+const HIGHEST_PRIORITY: i32 = -20;
 const FREE: u32 = 0;
 /// The guard has killed the sandbox, or is about to.
 const CLAIMED: u32 = 1;
@@ -94,12 +95,13 @@ fn in_steps(time: Duration) -> u32 {
 /// The guard's end of the table.
 pub(crate) struct Killer {
     orders: KillOrders,
-    late_children: Vec<Pid>,
+    /// Those that have not been reaped.
+    children: Vec<Pid>,
 }
 
 impl Killer {
     pub fn new(file: &OwnedFd) -> io::Result<Self> {
-        Ok(Self { orders: KillOrders(SharedMemory::map(file)?), late_children: Vec::new() })
+        Ok(Self { orders: KillOrders(SharedMemory::map(file)?), children: Vec::new() })
     }
 
     pub fn next_order(&self) -> Option<Duration> {
@@ -112,8 +114,7 @@ impl Killer {
 
     /// False if a run may still be alive past its time.
     pub fn kill_overdue(&mut self, root: &Cgroup) -> bool {
-        self.late_children
-            .retain(|&child| matches!(process::waitpid(Some(child), WaitOptions::NOHANG), Ok(None)));
+        self.children.retain(|&child| matches!(process::waitpid(Some(child), WaitOptions::NOHANG), Ok(None)));
         let now = linux::now();
         let overdue = self.orders.pending().filter(|&(_, time)| STEP * time <= now);
         let claimed: Vec<_> =
@@ -121,21 +122,39 @@ impl Killer {
         if claimed.is_empty() {
             return true;
         }
-        let kill_each = || {
-            let failures = claimed.iter().filter(|(_, path)| root.descendant(path).kill().is_err()).count();
+        let kill_all = |kill: fn(&Cgroup) -> anyhow::Result<()>| {
+            let failures = claimed.iter().filter(|(_, path)| kill(&root.descendant(path)).is_err()).count();
             sys::exit((failures > 0).into())
         };
-        self.succeeds_by(now + KILL_ORDER_TIMEOUT, kill_each).unwrap_or(false)
+        // The first waits for the kernel's cgroup lock, and the second for processes that are slow to die.
+        let children = [Cgroup::kill, Cgroup::kill_each]
+            .map(|kill| sys::fork(UnshareFlags::empty(), None, &[], || kill_all(kill)));
+        let children: Vec<_> = children.into_iter().flatten().collect();
+        self.children.extend(&children);
+        any_succeeds(&children, now + KILL_ORDER_TIMEOUT).unwrap_or(false)
             || !claimed.iter().any(|&(index, _)| self.orders.is_claimed(index))
     }
+}
 
-    fn succeeds_by(&mut self, deadline: Duration, work: impl FnOnce()) -> io::Result<bool> {
-        let child = sys::fork(UnshareFlags::empty(), None, &[], work)?;
-        let ended = process::pidfd_open(child, PidfdFlags::empty())?;
-        let time_left = || deadline.saturating_sub(linux::now()).try_into().unwrap_or_default();
-        retry_on_intr(|| poll(&mut [PollFd::new(&ended, PollFlags::IN)], Some(&time_left())))?;
-        let status = process::waitpid(Some(child), WaitOptions::NOHANG)?;
-        self.late_children.extend(status.is_none().then_some(child));
-        Ok(status.is_some_and(|(_, status)| status.exit_status() == Some(0)))
+/// Leaves the children unreaped.
+fn any_succeeds(children: &[Pid], deadline: Duration) -> io::Result<bool> {
+    let mut running = Vec::new();
+    for &child in children {
+        // Only root may. On a starved machine, a child could otherwise spend its time waiting for a core.
+        let _ = process::setpriority_process(Some(child), HIGHEST_PRIORITY);
+        running.push(process::pidfd_open(child, PidfdFlags::empty())?);
     }
+    while !running.is_empty() {
+        let mut ends: Vec<_> = running.iter().map(|child| PollFd::new(child, PollFlags::IN)).collect();
+        let time_left = || deadline.saturating_sub(linux::now()).try_into().unwrap_or_default();
+        retry_on_intr(|| poll(&mut ends, Some(&time_left())))?;
+        let Some(ended) = ends.iter().position(|end| !end.revents().is_empty()) else { break };
+        let ended = running.swap_remove(ended);
+        let status =
+            process::waitid(WaitId::PidFd(ended.as_fd()), WaitIdOptions::EXITED | WaitIdOptions::NOWAIT)?;
+        if status.is_some_and(|status| status.exit_status() == Some(0)) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
