@@ -62,4 +62,4 @@ It now waits only if the version has as many sandboxes as its limit. There were 
 - A spare on a worker that seems silent, or that a caller can't reach, is passed over. That is rule 7 at work, and it stays: a starved caller can't tell a slow worker from a dead one.
   Runs never exceed the limit, and a reservation's surplus is stopped after 200 ms idle.
 
-So the scenario is right to allow for extras. Its subtraction can hide as many replacements as there were extras that never served, but the count of starts against resident sandboxes beside it is exact.
+So the scenario is right to allow for extras. Its subtraction could hide as many replacements as there were extras that never served, and it now [calls each sandbox by name](flaky-tests.md#starved-on-purpose) instead.

@@ -247,6 +247,17 @@ impl Lab {
         result.map(drop)
     }
 
+    pub async fn limit_tenant(&self, function: &Function, limit: u32) -> Result<()> {
+        let (path, asked_us) = (format!("/lanternfish/v1/tenants/{}", function.tenant), now_us());
+        let result = self
+            .cluster
+            .api
+            .call(&self.cluster.operator, "PUT", &path, json!({ "concurrency": limit }))
+            .await;
+        self.record().pools[function.pool].push(limit, asked_us, result.is_ok().then(now_us));
+        result.map(drop)
+    }
+
     /// One of Lambda's calls under the function's own path.
     pub async fn manage(&self, function: &Function, method: &str, rest: &str, body: Value) -> Result<Value> {
         self.cluster.api.call(&function.keys, method, &format!("{}{rest}", path(&function.name)), body).await

@@ -1,6 +1,6 @@
 //! A full partition loses its owner under load, in every way that we can think of.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 
 use anyhow::{Context, Result};
 use model::Role;
@@ -12,7 +12,7 @@ use crate::functions::{Function, Limit, Spec};
 use crate::handlers::Runtime;
 use crate::load::{Call, Load, Pace, Spread, Stream};
 use crate::record::Entry;
-use crate::session::{Invokes, Lab, Options};
+use crate::session::{Lab, Options};
 use crate::{clock, stats, traces};
 
 // At scale 1. The sale's runs last a second, and the others' about 0.25 s: 30,000 live leases in all.
@@ -65,38 +65,52 @@ pub async fn run(options: &Options) -> Result<Lab> {
     // Their limit keeps the platform from starting more ahead of what it takes for a ramp.
     let sleeper = Spec { limit: Limit::Tenant(SLEEPERS_PER_FUNCTION as u32), ..spec };
     let sleepers = lab.deploy_all(vec![sleeper; scaled(SLEEPERS / SLEEPERS_PER_FUNCTION, scale, 1)]).await?;
-    let before = roll_call(&lab, &sleepers).await?;
-    let count_starts = || lab.cluster.metric(Role::Worker, "lanternfish_sandbox_start_seconds_count");
-    // A busy machine can start a few more than the limit. They are no replacements, since no fault has come yet.
-    let extra = (count_starts().await? as usize).saturating_sub(sleepers.len() * SLEEPERS_PER_FUNCTION);
+    let before = roll_call(&lab, &sleepers, SLEEPERS_PER_FUNCTION).await?;
     lose_owners(&lab, spec, scale).await?;
     // Every sandbox that a worker has ever started must still be there, and known to the last owner.
-    let started = count_starts().await?;
+    let started = lab.cluster.metric(Role::Worker, "lanternfish_sandbox_start_seconds_count").await?;
     let unaccounted = (started - resident(&lab.cluster.partitions().await?[0])).abs();
     // Nor is the cluster taken at its word: they must serve again.
-    let replaced = replaced(&before, &roll_call(&lab, &sleepers).await?).saturating_sub(extra);
+    let missing = count_missing(&lab, sleepers, before).await?;
     lab.report_case("counted", "warm_sandboxes_lost", unaccounted);
-    lab.report_case("called", "warm_sandboxes_lost", replaced as f64);
+    lab.report_case("called", "warm_sandboxes_lost", missing as f64);
     if lab.wants("silent_host") {
         lose_owner_and_host(&lab, spec, scale).await?;
     }
     Ok(lab)
 }
 
-/// Makes each function run in as many sandboxes at once as it may.
-async fn roll_call(lab: &Lab, functions: &[Function]) -> Result<Invokes> {
-    let hold = |function| vec![Call::to(function).lasting(Spread::fixed(2.0)); SLEEPERS_PER_FUNCTION];
-    let calls = functions.iter().flat_map(hold);
-    lab.drive("roll call", Stream::new(Pace::Sweep { clients: 30_000, pause_s: 0.0 }, calls)).await
+/// Each is a function's index and a sandbox's name.
+type Sandboxes = HashSet<(u32, u64)>;
+
+/// Makes each function run in so many sandboxes at once, and returns those that served.
+async fn roll_call(lab: &Lab, functions: &[Function], runs: usize) -> Result<Sandboxes> {
+    let calls =
+        functions.iter().flat_map(|function| vec![Call::to(function).lasting(Spread::fixed(2.0)); runs]);
+    let invokes =
+        lab.drive("roll call", Stream::new(Pace::Sweep { clients: 30_000, pause_s: 0.0 }, calls)).await?;
+    Ok(invokes
+        .all()
+        .filter(|entry| entry.succeeded())
+        .map(|entry| (entry.function, entry.run.sandbox))
+        .collect())
 }
 
-/// A sandbox may miss a roll call, but a function is served by more than its limit only if some were replaced or extra.
-fn replaced(before: &Invokes, after: &Invokes) -> usize {
-    let mut sandboxes = HashMap::<_, HashSet<_>>::new();
-    for entry in before.all().chain(after.all()).filter(|entry| entry.succeeded()) {
-        sandboxes.entry(entry.function).or_default().insert(entry.run.sandbox);
+/// How many of these sandboxes never serve again. A function whose worker stalled may have more than its limit lets it use
+/// at once, so the limit is raised for as long as some are missing.
+async fn count_missing(lab: &Lab, mut functions: Vec<Function>, mut missing: Sandboxes) -> Result<usize> {
+    for runs in [4, 5, 6, 8].map(|quarters| SLEEPERS_PER_FUNCTION * quarters / 4) {
+        for function in functions.iter().filter(|_| runs > SLEEPERS_PER_FUNCTION) {
+            lab.limit_tenant(function, runs as u32).await?;
+        }
+        missing = &missing - &roll_call(lab, &functions, runs).await?;
+        let incomplete: HashSet<_> = missing.iter().map(|&(function, _)| function).collect();
+        functions.retain(|function| incomplete.contains(&function.index));
+        if functions.is_empty() {
+            break;
+        }
     }
-    sandboxes.values().map(|seen| seen.len().saturating_sub(SLEEPERS_PER_FUNCTION)).sum()
+    Ok(missing.len())
 }
 
 async fn lose_owners(lab: &Lab, spec: Spec, scale: f64) -> Result<()> {
