@@ -3,7 +3,7 @@
 import json
 
 import pytest
-from harness import at_once, require, run, zip_of
+from harness import at_once, eventually, require, run, zip_of
 from harness.netns import without_routes
 
 
@@ -13,19 +13,57 @@ def own_network():
         yield
 
 
-def test_a_burst_of_large_invokes_gets_through_a_modest_link(own_network, own_cluster):
+@pytest.fixture
+def tenant(own_network, own_cluster):
     require("tc")
     cluster = own_cluster("--workers", 1, "--partitions", 1, "--frontends", 1, "--set", "frontend_threads=1")
-    tenant, event = cluster.new_tenant(), "x" * 1_000_000
+    tenant = cluster.new_tenant()
     tenant.deploy(code=zip_of({"index.py": "def handler(event, context): return len(event)"}), Timeout=60)
     tenant.invoke()
+    return tenant
+
+
+def limit_link_to_worker(cluster, rate):
     nodes = json.loads((cluster.dir / "machine.json").read_text())["topology"]["nodes"]
     port = next(node["address"] for node in nodes if node["role"] == "worker").rsplit(":", 1)[1]
     shaping = [
         "qdisc add dev lo root handle 1: htb",
-        "class add dev lo parent 1: classid 1:1 htb rate 80mbit quantum 65536",
+        f"class add dev lo parent 1: classid 1:1 htb rate {rate} quantum 65536",
         f"filter add dev lo parent 1: protocol ip u32 match ip dport {port} 0xffff flowid 1:1",
     ]
     run("tc", "-batch", "-", input="\n".join(shaping))
 
+
+def test_a_burst_of_large_invokes_gets_through_a_modest_link(tenant):
+    limit_link_to_worker(tenant.cluster, "80mbit")
+    event = "x" * 1_000_000
+
     assert at_once(70, lambda _: tenant.invoke(event=event).result) == [len(event)] * 70
+
+
+def test_payloads_that_each_take_five_seconds_get_through(tenant):
+    limit_link_to_worker(tenant.cluster, "8mbit")
+    event = "x" * 5_000_000
+
+    assert at_once(3, lambda _: tenant.invoke(event=event).result) == [len(event)] * 3
+
+
+def test_a_payload_that_takes_longer_than_its_timeout_never_runs(tenant):
+    tenant.client.update_function_configuration(FunctionName="sample", Timeout=2)
+    limit_link_to_worker(tenant.cluster, "8mbit")
+
+    answer = tenant.http("POST", "/2015-03-31/functions/sample/invocations", {"text": "x" * 5_000_000})
+
+    assert answer.status == 503 or answer.json()["errorType"] == "Lanternfish.OutcomeUnknown"
+    tenant.client.update_function_configuration(FunctionName="sample", Timeout=60)
+    assert tenant.invoke(event="x" * 100_000).result == 100_000
+    assert tenant.cluster.metric("worker", "lanternfish_worker_runs_total") == 2
+
+
+def test_events_that_each_take_a_second_to_arrive_are_run(tenant):
+    limit_link_to_worker(tenant.cluster, "8mbit")
+
+    for _ in range(6):
+        tenant.invoke(event="x" * 1_000_000, InvocationType="Event")
+
+    eventually(lambda: tenant.cluster.metric("worker", "lanternfish_worker_runs_total") >= 1 + 6)

@@ -1,6 +1,6 @@
 # An owner that is frozen with its clock can answer from old configuration
 
-Open.
+Fixed once the owner hears from any host that was not frozen with it. Open until then.
 
 **Showed:** In the simulator. An owner's machine is frozen for 5 s, and its successor acknowledges a new version. After the thaw an invoke runs the
 old one. That needs a front-end and a worker that have not heard of the successor either, and lasts until one of the three does, for at most 2 s.
@@ -25,9 +25,12 @@ A stale refusal, or an event that is accepted with a revoked key, needs only the
    in place of 2 to 3, and 45 ms with etcd down. It also fails invokes that now succeed: with etcd down, one of two workers was paused for 0.9 s, five times.
    Every invoke with a timeout of 1 s then got 503, where all of about 1,880 succeed without this fix. That breaks P19 and P48.
 
-**Fix:** None is possible that keeps those invokes. What is frozen together can't tell the freeze from a brief silence of etcd and half the roster. To be
+**Fix:** Hosts' clocks show the freeze. Each heartbeat gives a time on the owner's clock at which the host's showed at most so much. If the next shows more than the owner's own
+time since allows, the owner discards its proof and its readings of all clocks. That can't happen while clocks run, so it costs no invoke.
+
+For the rest none is possible that keeps those invokes. What is frozen together can't tell the freeze from a brief silence of etcd and half the roster. To be
 right after the first it must wait out the second. Today it rides out 2 s of that.
 
-**Test:** `an_owner_that_is_frozen_with_its_clock_serves_no_old_version` and the one after it, in
-`crates/proof/src/stories/known_issues.rs`, expected to fail. `a_front_end_that_links_while_etcd_and_half_the_roster_are_silent_is_served`,
+**Test:** `an_owner_that_is_frozen_with_its_clock_serves_no_old_version` in `crates/proof/src/stories/fencing.rs`.
+`an_owner_that_is_frozen_together_with_a_front_end_and_a_worker_serves_no_old_version`, in `known_issues.rs`, is expected to fail. `a_front_end_that_links_while_etcd_and_half_the_roster_are_silent_is_served`,
 in `succeeding.rs`, passes, and fails with the first attempt.

@@ -10,4 +10,4 @@
 
 **Test:** `tests/test_slow_link_to_worker.py`.
 
-**Cost:** Such invokes are served in no order. A payload that by itself takes over 2 s on its link, as 6 MB do below 24 Mbit/s, still loses its lease.
+**Cost:** Such invokes are served in no order. A payload that by itself takes over 2 s on its link, as 6 MB do below 24 Mbit/s, [still lost its lease](slow_payload_loses_its_lease.md).

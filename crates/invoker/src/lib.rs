@@ -6,6 +6,7 @@
 mod backpressure;
 mod client_delay;
 mod hedge;
+mod large_payloads;
 pub mod lineage;
 mod long_stalls;
 mod owners;

@@ -42,6 +42,10 @@ impl<T> Tickets<T> {
         Some(value)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
     pub fn retain(&mut self, mut keep: impl FnMut(&mut T) -> bool) {
         self.entries.retain(|_, (_, value)| keep(value));
     }

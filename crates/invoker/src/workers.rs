@@ -8,9 +8,9 @@ use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use lease::time::WORKER_LINK_SILENCE;
+use lease::time::{UNUSED_WORKER_LINK_SILENCE, WORKER_LINK_SILENCE};
 use lease::{Budget, CallEvent, Hedge, IssuedPermit, Reach, Time};
-use model::{Invocation, NodeConfig, Outcome, Role};
+use model::{Invocation, NodeConfig, Outcome, ProtocolVersion, Role};
 use protocol::*;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, mpsc, watch};
@@ -18,6 +18,7 @@ use tokio::task::{spawn_local, yield_now};
 use tokio::time::{sleep, timeout};
 use wire::{Identity, Limits, Receiver, Sender, now};
 
+use crate::large_payloads::{LargePayloads, SMALL_PAYLOAD_BYTES, SentPayload};
 use crate::long_stalls::LongStalls;
 use crate::owners::Owners;
 use crate::stream::{Arrival, Relay, StreamSender};
@@ -26,13 +27,10 @@ use crate::tickets::Tickets;
 const LIMITS: Limits = Limits { max_buffered_bytes: 256 << 20, silence: WORKER_LINK_SILENCE };
 /// A payload must leave this much room on its link, so that it can't make small ones overflow it.
 const HEADROOM_BYTES: usize = 1 << 20;
-/// A large payload is queued only behind fewer bytes than this. Its lease would be revoked as unused if it waited for seconds.
-const MAX_BYTES_AHEAD: usize = 2 << 20;
-/// Payloads of up to this size overtake larger ones on a link.
-const SMALL_PAYLOAD_BYTES: usize = 64 << 10;
 /// An invoke that has waited this long for its link gives its lease back, and takes a fresh one.
 const MAX_WAIT_FOR_LINK: Duration = Duration::from_millis(250);
 const LINK_POLL_INTERVAL: Duration = Duration::from_millis(5);
+const RUNS_GO_AHEAD_FROM: ProtocolVersion = ProtocolVersion(11);
 
 pub struct Workers {
     stalls: LongStalls,
@@ -96,6 +94,7 @@ impl Workers {
         });
         spawn_local(worker.clone().probe_while_doubted());
         spawn_local(worker.clone().ping_while_watched());
+        spawn_local(worker.clone().tidy_up());
         worker
     }
 }
@@ -118,6 +117,7 @@ struct State {
     link: Option<Sender<WorkerRequest>>,
     reach: Reach,
     runs: Tickets<SentRun>,
+    large_payloads: LargePayloads,
     /// The runs whose responses may be streamed, until the worker has said how they ended.
     streams: FxHashMap<Ticket, mpsc::UnboundedSender<Arrival>>,
 }
@@ -132,6 +132,7 @@ pub struct Terms<'a> {
 }
 
 struct SentRun {
+    large_payload: Option<Box<SentPayload>>,
     state: RunState,
     permit: IssuedPermit,
     sent_at: Time,
@@ -148,11 +149,10 @@ impl Worker {
     /// On `Ready` the invocation must be sent at once.
     pub async fn until_ready_for(&self, invocation: &Invocation, asked_at: Time, until: Time) -> CallEvent {
         let event = self.offer(asked_at, until).await;
-        let is_backed_up = |link: &Sender<_>| LIMITS.max_buffered_bytes - link.room() >= MAX_BYTES_AHEAD;
         let must_wait = || {
             self.stalls.has_just_had_one(now())
                 || invocation.payload.len() > SMALL_PAYLOAD_BYTES
-                    && self.state.borrow().link.as_ref().is_some_and(is_backed_up)
+                    && !self.state.borrow_mut().admits_large(&invocation.payload)
         };
         while event == CallEvent::Ready && must_wait() {
             if now() >= until.min(asked_at + MAX_WAIT_FOR_LINK) {
@@ -221,13 +221,14 @@ impl Worker {
 
     /// `None` if there is no link, or no room on it.
     fn send<'a>(&'a self, terms: Terms<'a>, invocation: &Invocation) -> Option<Sent<'a>> {
-        let State { link, runs, .. } = &mut *self.state.borrow_mut();
+        let State { link, runs, large_payloads, .. } = &mut *self.state.borrow_mut();
         let fits =
             |link: &&Sender<_>| !link.is_closed() && link.room() > invocation.payload.len() + HEADROOM_BYTES;
         let link = link.as_ref().filter(fits)?;
         let Terms { grant, budget: Budget { run_for: budget, start_by, permit_until, permit }, outstanding } =
             terms;
         let ticket = runs.insert(|_| SentRun {
+            large_payload: None,
             state: RunState::Awaited(Waker::noop().clone()),
             permit,
             sent_at: now(),
@@ -242,7 +243,13 @@ impl Worker {
             permit_until,
             invocation: invocation.without_payload(),
         };
-        link.send_with_payload(&WorkerRequest::Run(Box::new(run)), &invocation.payload);
+        let (run, payload) = (Box::new(run), &invocation.payload);
+        if payload.len() > SMALL_PAYLOAD_BYTES && link.version() >= RUNS_GO_AHEAD_FROM {
+            let sent = large_payloads.send(link, run, payload);
+            runs.get_mut(ticket).expect("it has just been inserted").large_payload = Some(Box::new(sent));
+        } else {
+            link.send_with_payload(&WorkerRequest::Run(run), payload);
+        }
         Some(Sent { worker: self, ticket, may_have_twin: grant.retry_on_host_loss, outstanding })
     }
 
@@ -346,6 +353,19 @@ impl Worker {
         }
     }
 
+    async fn tidy_up(self: Rc<Self>) {
+        loop {
+            sleep(Duration::from_secs(1)).await;
+            let State { link, runs, streams, large_payloads, .. } = &mut *self.state.borrow_mut();
+            large_payloads.forget_old();
+            if let Some(link) = link.as_ref().filter(|_| runs.is_empty() && streams.is_empty())
+                && link.silent_for() >= UNUSED_WORKER_LINK_SILENCE
+            {
+                link.close();
+            }
+        }
+    }
+
     /// Owners keep invokes away from a worker that we doubt, so only probes can clear it.
     async fn probe_while_doubted(self: Rc<Self>) {
         loop {
@@ -370,6 +390,11 @@ impl State {
             }
             Some(run) => {
                 run.permit = IssuedPermit::default();
+                if let Some(sent) =
+                    run.large_payload.take_if(|_| event == CallEvent::Refused(Refusal::Expired))
+                {
+                    self.large_payloads.note_expired(*sent, queued_bytes(&self.link));
+                }
                 run.state.end(event)
             }
             None => Err(event),
@@ -385,6 +410,10 @@ impl State {
         }
     }
 
+    fn admits_large(&mut self, payload: &Bytes) -> bool {
+        self.large_payloads.admits(payload, queued_bytes(&self.link))
+    }
+
     fn offer(&mut self, now: Time) {
         if self.reach.offer(now)
             && let Some(link) = &self.link
@@ -392,6 +421,10 @@ impl State {
             link.send(&WorkerRequest::Ping);
         }
     }
+}
+
+fn queued_bytes(link: &Option<Sender<WorkerRequest>>) -> usize {
+    link.as_ref().map_or(0, |link| LIMITS.max_buffered_bytes - link.room())
 }
 
 impl RunState {
@@ -441,7 +474,7 @@ impl Drop for Sent<'_> {
         let run = runs.get_mut(self.ticket).expect("it stays until this is dropped");
         self.outstanding.update(|other| other.max(run.permit));
         if matches!(run.state, RunState::Awaited(_)) && !self.may_have_twin {
-            run.state = RunState::Detached;
+            (run.state, run.large_payload) = (RunState::Detached, None);
         } else {
             runs.remove(self.ticket);
         }

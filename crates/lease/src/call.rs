@@ -334,9 +334,10 @@ impl Call {
 
     fn refused(&mut self, refusal: Refusal, now: Time) -> Step {
         let shortfall = match refusal {
-            // The sandbox that it waited for may be evicted if the event goes back into its queue first.
+            // The sandbox that it waited for may be evicted if the event goes back into its queue first. Without a pause, its
+            // next lease is most likely for the same seat, whose worker has kept a large payload.
             Refusal::Expired if self.kind == Kind::Event && self.asking_since == self.arrived => {
-                self.asking_since = now;
+                (self.asking_since, self.setbacks) = (now, 0);
                 return self.retry(now);
             }
             Refusal::Stale | Refusal::Expired | Refusal::Overbooked | Refusal::Gone => {

@@ -39,8 +39,10 @@ pub const SUSPECT_MANY_AFTER: Duration = ms(1000);
 pub const COMPLAIN_AFTER: Duration = ms(300);
 /// A link to a placement node is given up and dialled afresh after this much silence.
 pub const PLACEMENT_LINK_SILENCE: Duration = ms(1500);
-/// The same for a link that carries runs. It is longer, because giving up fails them.
-pub const WORKER_LINK_SILENCE: Duration = ms(15_000);
+/// The same for a link that carries runs. Giving up fails them, so it outlasts their leases, and the gap between two pings.
+pub const WORKER_LINK_SILENCE: Duration = LEASE_TERM.saturating_add(ms(3000));
+/// The same while no run waits on that link. After a cut, TCP's backoff would keep it silent for about as long again.
+pub const UNUSED_WORKER_LINK_SILENCE: Duration = ms(15_000);
 
 /// The most that another clock can show while this one shows `span`.
 pub fn at_most(span: Duration) -> Duration {

@@ -23,6 +23,12 @@ pub enum WorkerRequest {
     Introduce(SocketAddr),
     /// Answers [`Reply::AskToStart`]: whether the run's start permit is renewed.
     MayStart(Ticket, bool),
+    /// A run whose payload of so many bytes follows. Its lease would be revoked as unused if it arrived only with the last of them.
+    RunAheadOfPayload(Box<Run>, usize),
+    Payload(Ticket),
+    /// As `RunAheadOfPayload`, but the payload is that of this earlier run, which was just refused as expired. If the worker has
+    /// not kept it, the refusal is [`Refusal::Gone`].
+    RunWithEarlierPayload(Box<Run>, usize, Ticket),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

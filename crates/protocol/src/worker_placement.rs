@@ -264,4 +264,9 @@ pub enum HostCommand {
         serial: u64,
         levels: Option<Arc<DemandLevels>>,
     },
+    /// Kill this run. Its lease has ended by the owner's clock, so the host's must have stood still.
+    Forfeit {
+        seat: SeatNumber,
+        serial: Serial,
+    },
 }

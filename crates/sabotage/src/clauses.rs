@@ -234,7 +234,7 @@ pub const CLAUSES: &[Clause] = &[
     clause("renew-only-with-proof", "an_owner_that_is_cut_off_with_its_zone", "lease/src/owner/hearing.rs",
         "«self.leader_lease.has_proof(context.now)»", "true"),
     clause("renew-only-when-alone", "a_successor_that_is_not_alone_renews", "lease/src/owner/hearing.rs",
-        "«self.leader_lease.alone_for(context.now).is_some()»", "true"),
+        "has_proof(context.now) && «self.leader_lease.alone_for(context.now).is_some()»", "true"),
     clause("renew-for-one-term", "a_paused_worker_is_fenced", "lease/src/owner/hearing.rs",
         "heartbeat.stamp + «LEASE_TERM»", "LEASE_TERM + Duration::from_secs(4)"),
     clause("lapse-without-renewal", "no_state_of_a_lost_zone", "scheduler/src/hosts.rs",
@@ -344,7 +344,17 @@ pub const CLAUSES: &[Clause] = &[
     clause("max-min-share", ADVERSARY, "lease/src/budget.rs",
         "«max_min_share(holdings.chain([u64::MAX]), capacity)»", "equal"),
 
+    // Clocks that stood still, and runs that arrived late.
+    clause("forfeit-what-is-no-longer-charged", "frozen_with_its_clock_kills", "lease/src/owner/hearing.rs",
+        "«self.unreported.is_settled()»", "false"),
+    clause("notice-a-freeze", "frozen_with_its_clock_serves", "lease/src/owner/hearing.rs",
+        "«member.clock.has_outrun_ours(heartbeat.stamp, context.now)»", "false"),
+    clause("overdue-by-the-callers-deadline", "reached_its_worker_late", "scheduler/src/lib.rs",
+        "«deadline.min(callers_deadline(run))»", "deadline"),
+
     // Stopping surplus sandboxes.
+    clause("surplus-is-counted-down", SEEDS, "lease/src/owner/surplus.rs",
+        "if «is_surplus && self.own_excess.contains_key(&version)»", "false"),
     clause("surplus-only-beyond-the-limit", SEEDS, "lease/src/owner/surplus.rs",
         "«bound.reserved.filter(|reserved| *all > *reserved)»", "bound.reserved.map(|it| it.saturating_sub(1)).filter(|it| *all > *it)"),
     clause("surplus-leaves-out-lost-hosts", "the_sandboxes_of_a_lost_worker", "lease/src/owner/surplus.rs",

@@ -57,6 +57,10 @@ impl Hosts {
         if lease.end <= lease.renew_by { lease.end } else { self.hosts[&lease.host].expiry(lease) }
     }
 
+    pub fn is_forfeited(&self, lease: &Lease) -> bool {
+        self.hosts[&lease.host].is_forfeited(lease)
+    }
+
     pub fn answer_recounts(&mut self, host: HostId, now: Time, out: &mut Vec<WorkerEffect>) {
         self.step(host, out, |host, effects| host.answer_recounts(now, effects));
     }

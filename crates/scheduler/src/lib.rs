@@ -156,7 +156,7 @@ impl Scheduler {
     ) -> Result<Option<SandboxId>, Refusal> {
         let (lease, seat) = (&run.lease, Seat::of(&run.lease));
         let deadline = run.deadline(now);
-        let held = self.hosts.admit(lease, deadline, now, out)?;
+        let held = self.hosts.admit(lease, deadline.min(callers_deadline(run)), now, out)?;
         let pool = self.pools.get_mut(&lease.version);
         if let Some(pool) = pool.filter(|_| held.version() == Some(lease.version)) {
             pool.lease_seat(seat);
@@ -201,6 +201,11 @@ impl Scheduler {
     /// When an admitted lease ends or lapses (rule 6). A renewal moves it later, unless it has passed.
     pub fn expiry(&self, lease: &Lease) -> Time {
         self.hosts.expiry(lease)
+    }
+
+    /// Whether its owner has given an admitted lease's slot away, because this machine's clock stood still.
+    pub fn is_forfeited(&self, lease: &Lease) -> bool {
+        self.hosts.is_forfeited(lease)
     }
 
     /// Ends a run, and frees its seat.
@@ -426,4 +431,9 @@ impl Scheduler {
         pool.version = version.clone();
         pool
     }
+}
+
+/// The earliest that a run's caller may answer for it. The run's own deadline is later by as long as it took to get here.
+fn callers_deadline(run: &Run) -> Time {
+    run.permit_until.map_or(run.lease.end, |until| until.earlier_by(lease::tuning::PERMIT_TERM) + run.budget)
 }

@@ -102,6 +102,11 @@ impl<Out> Sender<Out> {
         shared.limits.max_buffered_bytes.saturating_sub(shared.buffered_bytes())
     }
 
+    /// For how long this end has listened and heard nothing, to within a second.
+    pub fn silent_for(&self) -> Duration {
+        self.shared.borrow().pulse.waited.unwrap_or_default()
+    }
+
     /// When this is true before a send, the message provably never leaves.
     pub fn is_closed(&self) -> bool {
         self.shared.borrow().closed.is_some()
@@ -194,8 +199,9 @@ struct Pulse {
     waited: Option<Duration>,
 }
 
+/// An idle peer pings on every second beat, and that gap counts as part of a silence that follows it.
 fn beat_period(silence: Duration) -> Duration {
-    (silence / 4).max(Duration::from_millis(5))
+    (silence / 4).clamp(Duration::from_millis(5), Duration::from_secs(1))
 }
 
 /// Writes what is queued and keeps the pulse, until the link closes.

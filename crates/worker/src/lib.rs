@@ -8,6 +8,7 @@ pub mod backend;
 mod code;
 mod descriptors;
 mod effects;
+mod following_payloads;
 mod frontend_watch;
 mod links;
 mod memory;

@@ -8,8 +8,9 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::FutureExt;
 use lease::time::{PLACEMENT_LINK_SILENCE, WORKER_LINK_SILENCE};
+use lease::tuning::EXPIRED_PAYLOAD_LIFE;
 use model::{NodeConfig, PlacementId, Role};
-use protocol::{FromWorker, Refusal, Reply, Ticket, ToWorker, WorkerRequest};
+use protocol::{FromWorker, Refusal, Reply, Run, Ticket, ToWorker, WorkerRequest};
 use rustc_hash::FxHashMap;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::spawn_local;
@@ -19,6 +20,7 @@ use wire::{Identity, Limits, Listener, Receiver, Sender, Stream};
 
 use crate::Worker;
 use crate::backend::Backend;
+use crate::following_payloads::{FollowingPayload, FollowingPayloads};
 use crate::outlet::Outlet;
 use crate::permits::PermitRequests;
 
@@ -114,44 +116,64 @@ async fn serve_caller<B: Backend>(worker: Rc<Worker<B>>, stream: Stream) {
     let outlets = Rc::new(RefCell::new(FxHashMap::<Ticket, Rc<Outlet>>::default()));
     let link = sender.clone();
     let permits = Rc::new(PermitRequests::new(move |request| link.send(request)));
+    let begin = |run: Box<Run>, payload_bytes, following: Option<Rc<FollowingPayload>>| {
+        let (ticket, tenant) = (run.ticket, run.lease.claim.tenant);
+        if !worker.payloads.admits(tenant, payload_bytes) {
+            // Its caller gives the lease back.
+            return sender.send(&Reply::Refused(ticket, Refusal::NoRoom));
+        }
+        let event = worker.payloads.hold(tenant, payload_bytes);
+        let outlet = run.invocation.accepts_stream.then(|| Rc::new(Outlet::new(sender.clone(), ticket)));
+        let outlets = outlet.clone().map(|outlet| {
+            outlets.borrow_mut().insert(ticket, outlet);
+            outlets.clone()
+        });
+        let (reply, sender, worker) =
+            (worker.begin(run, following.clone(), outlet, permits.clone()), sender.clone(), worker.clone());
+        worker.in_flight.begin();
+        // Awaited within the block, the run's future would be stored twice over.
+        tasks.spawn(reply.then(async move |reply| {
+            if let Some(outlets) = outlets {
+                outlets.borrow_mut().remove(&ticket);
+            }
+            match following.filter(|_| matches!(reply, Reply::Refused(_, Refusal::Expired))) {
+                Some(payload) => {
+                    drop(spawn_local(sleep(EXPIRED_PAYLOAD_LIFE).map(|()| drop((payload, event)))))
+                }
+                None => drop(event),
+            }
+            let _result = match &reply {
+                Reply::Done(_, outcome) => worker.payloads.hold(tenant, outcome.payload.len()),
+                _ => None,
+            };
+            send_reply(&sender, reply).await;
+            if worker.in_flight.is_stopping.get() {
+                until_room(&sender, CALLER_LINK.max_buffered_bytes).await;
+            }
+            worker.in_flight.answer();
+        }));
+    };
+    let mut following = FollowingPayloads::default();
     while let Ok((request, payload)) = receiver.recv_with_payload().await {
         match request {
             WorkerRequest::Introduce(address) => worker.backend.add_frontend(address),
             WorkerRequest::Ping => sender.send(&Reply::Ready),
-            // Its caller gives the lease back.
-            WorkerRequest::Run(run) if !worker.payloads.admits(run.lease.claim.tenant, &payload) => {
-                sender.send(&Reply::Refused(run.ticket, Refusal::NoRoom))
-            }
             WorkerRequest::Run(mut run) => {
+                let bytes = payload.len();
                 run.invocation.payload = payload;
-                let (ticket, tenant) = (run.ticket, run.lease.claim.tenant);
-                let event = worker.payloads.hold(tenant, &run.invocation.payload);
-                let outlet =
-                    run.invocation.accepts_stream.then(|| Rc::new(Outlet::new(sender.clone(), ticket)));
-                let outlets = outlet.clone().map(|outlet| {
-                    outlets.borrow_mut().insert(ticket, outlet);
-                    outlets.clone()
-                });
-                let (reply, sender, worker) =
-                    (worker.begin(run, outlet, permits.clone()), sender.clone(), worker.clone());
-                worker.in_flight.begin();
-                // Awaited within the block, the run's future would be stored twice over.
-                tasks.spawn(reply.then(async move |reply| {
-                    if let Some(outlets) = outlets {
-                        outlets.borrow_mut().remove(&ticket);
-                    }
-                    drop(event);
-                    let _result = match &reply {
-                        Reply::Done(_, outcome) => worker.payloads.hold(tenant, &outcome.payload),
-                        _ => None,
-                    };
-                    send_reply(&sender, reply).await;
-                    if worker.in_flight.is_stopping.get() {
-                        until_room(&sender, CALLER_LINK.max_buffered_bytes).await;
-                    }
-                    worker.in_flight.answer();
-                }));
+                begin(run, bytes, None)
             }
+            WorkerRequest::RunAheadOfPayload(run, bytes) => {
+                let payload = following.expect(run.ticket, &sender);
+                begin(run, bytes, Some(payload))
+            }
+            WorkerRequest::RunWithEarlierPayload(run, bytes, earlier) => {
+                match following.reuse(run.ticket, earlier) {
+                    Some(payload) => begin(run, bytes, Some(payload)),
+                    None => sender.send(&Reply::Refused(run.ticket, Refusal::Gone)),
+                }
+            }
+            WorkerRequest::Payload(ticket) => following.deliver(ticket, payload),
             WorkerRequest::Credit(ticket, bytes, client_delay) => {
                 _ = outlets.borrow().get(&ticket).inspect(|it| it.add_credit(bytes, client_delay))
             }

@@ -33,8 +33,8 @@ impl Payloads {
     /// No cgroup limits the worker's own memory, and events can arrive far faster than it is read. An event that waits for
     /// an init also has most of its cost still to come. So once what is free would not cover that, a tenant that has a
     /// sixteenth of the budget in payloads gets no more in.
-    pub fn admits(&self, tenant: TenantId, event: &[u8]) -> bool {
-        let Some(reading) = self.reading.get().filter(|_| event.len() >= MIN_COUNTED_BYTES) else {
+    pub fn admits(&self, tenant: TenantId, event_bytes: usize) -> bool {
+        let Some(reading) = self.reading.get().filter(|_| event_bytes >= MIN_COUNTED_BYTES) else {
             return true;
         };
         let own = self.held.held(tenant);
@@ -44,13 +44,13 @@ impl Payloads {
             || cost * own < reading.budget / 16
             || reading.free > (COPIES_IN_SANDBOX * self.held.total()) as i64;
         if is_admitted {
-            self.reading.set(Some(MemoryReading { free: reading.free - event.len() as i64, ..reading }));
+            self.reading.set(Some(MemoryReading { free: reading.free - event_bytes as i64, ..reading }));
         }
         is_admitted
     }
 
-    pub fn hold(&self, tenant: TenantId, payload: &[u8]) -> Option<HeldPayload> {
-        (payload.len() >= MIN_COUNTED_BYTES).then(|| self.held.charge(tenant, payload.len() as u64))
+    pub fn hold(&self, tenant: TenantId, bytes: usize) -> Option<HeldPayload> {
+        (bytes >= MIN_COUNTED_BYTES).then(|| self.held.charge(tenant, bytes as u64))
     }
 
     pub fn bytes_by_tenant(&self) -> Vec<(TenantId, u64)> {
@@ -64,24 +64,24 @@ mod tests {
 
     #[test]
     fn one_tenants_events_stop_at_what_is_free_and_anothers_still_come_in() {
-        let (payloads, event) = (Payloads::default(), vec![0; 1 << 20]);
+        let (payloads, event) = (Payloads::default(), 1 << 20);
         let reading = MemoryReading { budget: 160 << 20, free: 80 << 20, ..Default::default() };
         payloads.note_reading(reading, None);
 
-        let hold = || payloads.admits(TenantId(1), &event).then(|| payloads.hold(TenantId(1), &event));
+        let hold = || payloads.admits(TenantId(1), event).then(|| payloads.hold(TenantId(1), event));
         let held: Vec<_> = std::iter::from_fn(hold).take(1000).collect();
 
         assert_eq!(held.len(), 20);
-        assert!(payloads.admits(TenantId(2), &event) && payloads.admits(TenantId(1), b"{}"));
+        assert!(payloads.admits(TenantId(2), event) && payloads.admits(TenantId(1), 2));
     }
 
     #[test]
     fn on_a_full_worker_the_tenant_that_has_filled_it_gets_the_fewest_events_in() {
-        let (payloads, event) = (Payloads::default(), vec![0; 1 << 20]);
+        let (payloads, event) = (Payloads::default(), 1 << 20);
         payloads.note_reading(MemoryReading { budget: 128 << 20, ..Default::default() }, Some(TenantId(1)));
 
         let counts = [TenantId(1), TenantId(2)].map(|tenant| {
-            let hold = || payloads.admits(tenant, &event).then(|| payloads.hold(tenant, &event));
+            let hold = || payloads.admits(tenant, event).then(|| payloads.hold(tenant, event));
             std::iter::from_fn(hold).take(1000).collect::<Vec<_>>().len()
         });
 

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use lease::tuning::{ORDINARY_CODE_WAIT, ORDINARY_DELAY, PERMIT_REQUEST_TIMEOUT};
+use lease::tuning::{ORDINARY_CODE_WAIT, ORDINARY_DELAY, PERMIT_REQUEST_TIMEOUT, REFUSAL_MARGIN};
 use lease::{HeldPermit, Time};
 use model::{Ending, Outcome, WorkerTiming};
 use protocol::{Lease, Refusal, Reply, Run};
@@ -15,6 +15,7 @@ use tokio::time::timeout;
 
 use crate::backend::{Backend, Sandbox};
 use crate::effects::{Assignment, Body, State};
+use crate::following_payloads::FollowingPayload;
 use crate::outlet::Outlet;
 use crate::permits::PermitRequests;
 use crate::run_queue::Turn;
@@ -45,6 +46,7 @@ impl<B: Backend> Worker<B> {
     pub fn begin(
         self: &Rc<Self>,
         mut run: Box<Run>,
+        payload: Option<Rc<FollowingPayload>>,
         outlet: Option<Rc<Outlet>>,
         permits: Rc<PermitRequests>,
     ) -> impl Future<Output = Reply> + use<B> {
@@ -69,7 +71,8 @@ impl<B: Backend> Worker<B> {
                     worker
                         .run(
                             admission,
-                            &run,
+                            &mut run,
+                            payload,
                             outlet.as_deref(),
                             &permits,
                             Arrival { at: arrived + queued, queued, stalled_before },
@@ -125,7 +128,8 @@ impl<B: Backend> Worker<B> {
     async fn run(
         self: &Rc<Self>,
         mut admission: Admission,
-        run: &Run,
+        run: &mut Run,
+        payload: Option<Rc<FollowingPayload>>,
         outlet: Option<&Outlet>,
         permits: &PermitRequests,
         Arrival { at: arrived, queued, stalled_before }: Arrival,
@@ -154,6 +158,14 @@ impl<B: Backend> Worker<B> {
 
         sandbox.set_concurrency_limit(run.lease.tenant_limit);
         let (mut permit, ready, deadline) = (HeldPermit::of(run), now(), run.deadline(arrived));
+        if let Some(payload) = payload {
+            let has_come = Box::pin(self.receive_payload(run, payload, deadline)).await;
+            let end = if sandbox.is_usable() { RunEnd::Reusable } else { RunEnd::Broken };
+            if !has_come || end == RunEnd::Broken {
+                self.finish(&run.lease, id, sandbox, end);
+                return Err(Failure::Refused(if has_come { Refusal::Gone } else { Refusal::Expired }));
+            }
+        }
         let mut is_counted = false;
         let (watch, began, outcome) = loop {
             // The order matters. Were we stopped between reading the clock and handing over the payload, only a
@@ -241,6 +253,14 @@ impl<B: Backend> Worker<B> {
             start_us: micros(for_start),
         };
         Ok(Outcome { cold_start_us: wait.map(|_| micros(began - arrived)), timing, ..outcome })
+    }
+
+    async fn receive_payload(&self, run: &mut Run, payload: Rc<FollowingPayload>, deadline: Time) -> bool {
+        // An event waits even when it is too late to begin, so that its next lease finds both the payload and the sandbox.
+        let Some(payload) = payload.receive(deadline.earlier_by(REFUSAL_MARGIN)).await else { return false };
+        self.turns.turn(run.lease.claim.tenant, payload.len()).await;
+        run.invocation.payload = payload;
+        true
     }
 
     fn timeout_of(&self, run: &Run) -> Duration {

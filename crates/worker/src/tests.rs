@@ -224,7 +224,7 @@ impl Rig {
     }
 
     fn begin(&self, run: Box<Run>) -> impl Future<Output = Reply> + use<> {
-        self.worker.begin(run, None, Rc::new(PermitRequests::new(|_| {})))
+        self.worker.begin(run, None, None, Rc::new(PermitRequests::new(|_| {})))
     }
 
     fn renew(&self, until: Time) {
@@ -425,7 +425,7 @@ async fn a_run_whose_permit_has_expired_begins_only_if_its_caller_renews_it() {
             let run = Box::new(Run { permit_until: Some(now()), ..*rig.lease(0, 1, Duration::ZERO, AMPLE) });
             let (link, mut requests) = tokio::sync::mpsc::unbounded_channel();
             let permits = Rc::new(PermitRequests::new(move |_| _ = link.send(())));
-            let reply = rig.worker.begin(run, None, permits.clone());
+            let reply = rig.worker.begin(run, None, None, permits.clone());
             spawn_local(async move {
                 while requests.recv().await.is_some() {
                     answer.map_or_else(|| permits.close(), |is_renewed| permits.answer(0, is_renewed));

@@ -69,7 +69,7 @@ impl<B: Backend> Worker<B> {
             }
             earliest = Some(earliest.map_or(expiry, |earliest| earliest.min(expiry)));
             // A run that reaches its lease's end has timed out, and its sandbox sees to that.
-            if (expiry..run.lease.end).contains(&now)
+            if ((expiry..run.lease.end).contains(&now) || state.scheduler.is_forfeited(&run.lease))
                 && !std::mem::replace(&mut run.is_killed, true)
                 && let Some(monitor) = state.entries.get(id).and_then(|entry| entry.monitor.clone())
             {

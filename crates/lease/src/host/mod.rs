@@ -31,9 +31,11 @@ pub struct Host {
     /// Kept for the next owner (rule 4).
     levels: Option<Arc<DemandLevels>>,
     seats: Vec<SeatReport>,
-    /// For each running seat, when its run times out.
+    /// For each running seat, when its run times out or its caller stops waiting.
     deadlines: Vec<Time>,
     running: Table<LimitScope, u32>,
+    /// The last run in each seat that an owner had stopped counting while it was alive.
+    forfeited: Table<SeatNumber, Serial>,
     /// The round of each recount that has not been answered, and the leases that it waits for.
     recounts: Table<LimitScope, (u64, Vec<(SeatNumber, Serial)>)>,
     capacity: Capacity,
@@ -88,6 +90,7 @@ impl Host {
             seats: vec![SeatReport::default(); seats.into()],
             deadlines: vec![Time(0); seats.into()],
             running: Table::default(),
+            forfeited: Table::default(),
             recounts: Table::default(),
             capacity: Capacity::default(),
             stopping: false,
@@ -130,6 +133,11 @@ impl Host {
     /// When a lease ends or lapses, unless it is renewed first. Its run must not start after that, and must be killed.
     pub fn expiry(&self, lease: &Lease) -> Time {
         self.renewal.expiry(lease)
+    }
+
+    /// Whether a run must be killed although its lease has time left by this host's clock.
+    pub fn is_forfeited(&self, lease: &Lease) -> bool {
+        self.forfeited.get(&lease.seat) == Some(&lease.serial)
     }
 
     /// Ends the lease of a seat, which `holds` this from now on.
@@ -202,6 +210,7 @@ impl Host {
                     out.push(HostEffect::Prewarm { seat, held, version, is_provisioned });
                 }
             }
+            HostCommand::Forfeit { seat, serial } => _ = self.forfeited.insert(seat, serial),
             HostCommand::Pin(pinned) => out.push(HostEffect::Pin(pinned)),
             HostCommand::BuildTemplate(version) => out.push(HostEffect::BuildTemplate(version)),
             HostCommand::DropTemplate(version) => out.push(HostEffect::DropTemplate(version)),

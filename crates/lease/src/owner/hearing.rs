@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use model::{HostId, HostOrder};
+use model::{HostId, HostOrder, ProtocolVersion};
 use protocol::*;
 
 use super::Owner;
@@ -15,10 +15,19 @@ use crate::placement::Context;
 use crate::time::{LEASE_TERM, surely_over};
 
 const CALL_AGAIN_AFTER: Duration = Duration::from_millis(250);
+const FORFEITS_FROM: ProtocolVersion = ProtocolVersion(11);
 
 impl Owner {
     pub fn hear(&mut self, message: FromHost, context: &mut Context) {
         let index = self.enrol(message.host, context);
+        let member = &self.members[index];
+        if let HostEvent::Heartbeat(heartbeat) | HostEvent::Report(Report { heartbeat, .. }) = &message.news
+            && member.reported == Some(message.incarnation)
+            && member.clock.has_outrun_ours(heartbeat.stamp, context.now)
+        {
+            self.leader_lease.discard_proof(context.now);
+            self.members.iter_mut().for_each(|member| member.clock = HostClock::default());
+        }
         let member = &self.members[index];
         if message.epoch > Some(self.epoch) || member.order == Some(HostOrder::Retire) {
             return;
@@ -164,6 +173,9 @@ impl Owner {
         if member.in_step || report.call != member.call || !expected {
             return;
         }
+        // Every run that we count on this host is then in a seat, and none is only charged.
+        let knows_its_runs = member.reported == Some(incarnation)
+            || self.unreported.is_settled() && self.leader_lease.alone_for(context.now).is_some();
         // A new incarnation vouches that the sandboxes of the last one are dead.
         if member.reported.replace(incarnation) != Some(incarnation) || self.seats.of(index).is_empty() {
             self.seats.reset(index, report.seats.len());
@@ -185,8 +197,17 @@ impl Owner {
             } else {
                 let mut state =
                     translate(reported.state, &self.accounts, report.heartbeat.stamp, context.now);
-                if let (State::Leased(known), State::Leased(run)) = (seat.state, &mut state) {
-                    (run.level, run.cold) = (known.level, known.cold);
+                match (seat.state, &mut state) {
+                    (State::Leased(known), State::Leased(run)) => {
+                        (run.level, run.cold) = (known.level, known.cold)
+                    }
+                    (_, State::Leased(_)) if knows_its_runs && self.catalog.version >= FORFEITS_FROM => self
+                        .order(
+                            index,
+                            HostCommand::Forfeit { seat: number, serial: reported.serial },
+                            context,
+                        ),
+                    _ => {}
                 }
                 self.seats.set(id, reported.serial, state);
             }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use protocol::Heartbeat;
 
 use crate::Time;
-use crate::time::{LEASE_SLACK, at_least, at_most};
+use crate::time::{HEARTBEAT, LEASE_SLACK, at_least, at_most};
 
 /// A round trip no longer than this pins the clock down well enough.
 const QUICK: Duration = LEASE_SLACK.saturating_sub(Duration::from_millis(100));
@@ -18,6 +18,8 @@ const STAYS_KNOWN: Duration = Duration::from_secs(10);
 pub struct HostClock {
     /// When our clock showed the first, the host's showed at least the second.
     bound: Option<(Time, Time)>,
+    /// When our clock showed the first, the host's showed at most the second.
+    ceiling: Option<(Time, Time)>,
     known_until: Time,
 }
 
@@ -30,9 +32,15 @@ impl HostClock {
         if self.bound.is_none() || !possible.contains(&self.at_least(now)) {
             self.bound = Some((now, *stamp));
         }
+        self.ceiling = Some((*echo, *stamp));
         if round_trip <= QUICK {
             self.known_until = now + STAYS_KNOWN;
         }
+    }
+
+    /// Whether the host's clock has gone further since its last heartbeat than ours allows. Ours has then stood still.
+    pub fn has_outrun_ours(&self, stamp: Time, now: Time) -> bool {
+        self.ceiling.is_some_and(|(ours, theirs)| stamp > theirs + at_most(now - ours) + HEARTBEAT)
     }
 
     /// [`at_least`](Self::at_least) is out by less than a lease's slack.

@@ -23,6 +23,8 @@ pub struct LeaderLease {
     /// A restarted, stopping or vanished host, or a leaving tenant, is waiting for us to ask.
     pub must_ask: bool,
     proof_until: Time,
+    /// Our clock has stood still at some time before this, so older proof has an unknown age.
+    proof_counts_from: Time,
     /// More than half of the roster still followed us after this time.
     followed_after: Option<Time>,
     /// Known once we are established: a host's report counts only if the host has followed us after this time.
@@ -39,6 +41,7 @@ impl LeaderLease {
             asked_at: None,
             must_ask: false,
             proof_until: Time(0),
+            proof_counts_from: Time(0),
             followed_after: None,
             reports_count_from: alone_from,
             alone_from,
@@ -47,6 +50,10 @@ impl LeaderLease {
 
     pub fn has_proof(&self, now: Time) -> bool {
         now < self.proof_until
+    }
+
+    pub fn discard_proof(&mut self, now: Time) {
+        (self.proof_until, self.proof_counts_from, self.confirmed) = (Time(0), now, None);
     }
 
     pub fn is_established(&self) -> bool {
@@ -92,7 +99,9 @@ impl Owner {
         }
         let leader_lease = &mut self.leader_lease;
         leader_lease.followed_after = leader_lease.followed_after.max(by_roster);
-        if let Some(proven) = by_roster.max(leader_lease.confirmed) {
+        if let Some(proven) = by_roster.max(leader_lease.confirmed)
+            && proven >= leader_lease.proof_counts_from
+        {
             leader_lease.proof_until = leader_lease.proof_until.max(proven + PROOF);
         }
 

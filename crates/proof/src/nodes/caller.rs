@@ -48,6 +48,12 @@ enum Wait {
     PermitsToExpire,
 }
 
+impl Caller {
+    pub fn awaits_run_on(&self, worker: Node) -> bool {
+        self.calls.values().any(|call| call.waits_for == Wait::Run(worker))
+    }
+}
+
 impl OpenCall {
     pub fn second_run(&self, second: CallId, first_is_under_way: bool, now: Time) -> (Self, Step) {
         let (protocol, step) = self.protocol.second_run(first_is_under_way, now);

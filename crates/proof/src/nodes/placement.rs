@@ -124,6 +124,14 @@ impl World {
                 if let protocol::HostCommand::Prewarm { seat, version, .. } = &message.order {
                     self.judge.surplus.note(version.id, message.host, *seat, self.now);
                 }
+                if let protocol::HostCommand::Clear {
+                    seat,
+                    if_idle_for: lease::tuning::SURPLUS_KEEP_ALIVE,
+                    ..
+                } = message.order
+                {
+                    self.judge.surplus.note_order(&self.judge.history, message.host, seat, message.epoch);
+                }
                 if let Some(&port) = links.workers.get(&self.setup.worker_of(message.host)) {
                     self.send(port, Packet::ToHost(message));
                 }

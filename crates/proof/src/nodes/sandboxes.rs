@@ -1,7 +1,9 @@
 //! A simulated worker's sandboxes and templates: how they start, fail, use memory and are destroyed.
 
 use lease::Time;
+use lease::tuning::SURPLUS_KEEP_ALIVE;
 use model::{Outcome, VersionId};
+use protocol::HostCommand;
 use protocol::Refusal;
 use scheduler::{MemoryReading, SandboxId, StartError, StopReason};
 
@@ -75,6 +77,32 @@ impl World {
         if self.setup.memory.is_none() {
             let is_crowded = self.machines[&node].crowded_until > self.now;
             self.review_memory(node, if is_crowded { -(MEMORY_BUDGET as i64) } else { MEMORY_BUDGET as i64 });
+        }
+    }
+
+    /// Passes an order to the scheduler, and shows the judge what became of it.
+    pub(super) fn obey_owner(&mut self, node: Node, owner: model::PlacementId, message: protocol::ToHost) {
+        let (host, epoch, order) = (message.host, message.epoch, message.order.clone());
+        let held = |world: &Self, seat| {
+            world.workers[&node].scheduler.seats(host).get(usize::from(seat))?.state.version()
+        };
+        let surplus = match order {
+            HostCommand::Clear { seat, if_idle_for: SURPLUS_KEEP_ALIVE, .. } => {
+                Some((seat, held(self, seat)))
+            }
+            _ => None,
+        };
+        self.schedule(node, |scheduler, now, out| scheduler.handle(owner, message, now, out));
+        if let Some((seat, version)) = surplus {
+            let stopped = version.filter(|_| held(self, seat).is_none());
+            if !self.judge.surplus.end_order(host, seat, epoch, stopped.is_some()) {
+                self.judge.condemn(
+                    Promise::NoWarmSandboxLost,
+                    format!("host{host} stopped more than the surplus of {stopped:?}"),
+                );
+            }
+        } else if matches!(order, HostCommand::Fence { .. }) {
+            self.judge.surplus.forget_orders(host);
         }
     }
 

@@ -93,9 +93,7 @@ impl World {
             (_, Packet::WorkerRequest(WorkerRequest::MayStart(ticket, is_renewed))) => {
                 self.end_asking(port, |asked| asked == ticket, is_renewed)
             }
-            (_, Packet::ToHost(message)) => {
-                self.schedule(port.node, |scheduler, now, out| scheduler.handle(placement, message, now, out))
-            }
+            (_, Packet::ToHost(message)) => self.obey_owner(port.node, placement, message),
             (_, Packet::WorkerRequest(WorkerRequest::Ping)) => self.send(port, Packet::Reply(Reply::Ready)),
             (_, Packet::WorkerRequest(WorkerRequest::Run(run))) => self.admit(port, *run),
             (peer, packet) => unreachable!("{peer} sent {packet:?} to {}", port.node),
@@ -183,7 +181,23 @@ impl World {
         self.judge.finished(call);
     }
 
+    fn kill_forfeited_runs(&mut self, node: Node) {
+        let Worker { jobs, scheduler, .. } = &self.workers[&node];
+        let forfeited =
+            jobs.values().filter(|job| job.phase == Phase::Running && scheduler.is_forfeited(&job.run.lease));
+        for id in forfeited.filter_map(|job| job.sandbox).collect::<Vec<_>>() {
+            if !self.machines[&node].has_been_frozen {
+                self.judge.condemn(
+                    Promise::NoRunCutShort,
+                    format!("{node} forfeited a run, though its clock is right"),
+                );
+            }
+            self.kill_sandbox(node, id);
+        }
+    }
+
     fn tend_watchdog(&mut self, node: Node) {
+        self.kill_forfeited_runs(node);
         let is_renewable = |job: &&Job| {
             !matches!(job.phase, Phase::NotBegun | Phase::Asking)
                 && job.run.lease.renew_by < job.run.lease.end

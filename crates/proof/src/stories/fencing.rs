@@ -117,3 +117,41 @@ fn a_lease_that_lapsed_during_an_init_never_runs() {
 
     assert!(world.judge.call(second).host().is_some());
 }
+
+#[test]
+fn a_run_whose_worker_wakes_within_its_lease_is_answered() {
+    let mut world = World::selling(workers(3), 1, 60);
+    let checkout = world.buy(secs(5));
+
+    world.inflict(Fault::Pause(world.worker_of(checkout), secs(17)));
+
+    assert_eq!(world.outcome(checkout), Ok(Success));
+}
+
+#[test]
+fn a_machine_that_was_frozen_with_its_clock_kills_the_runs_whose_slots_are_free() {
+    for loses_owner in [false, true] {
+        let (mut world, frozen) = one_long_run(three_zones());
+        world.inflict(Fault::Freeze(frozen, secs(28)));
+        if loses_owner {
+            world.inflict(Fault::Kill(world.owner(PARTITION), secs(1)));
+        }
+        world.wait(secs(29));
+
+        assert_eq!(world.try_to_buy(), Ok(Success));
+    }
+}
+
+#[test]
+fn a_shorter_freeze_costs_no_run() {
+    let mut world = World::selling(three_zones(), 1, 900);
+    let call = world.buy(secs(60));
+    world.inflict(Fault::Freeze(world.worker_of(call), secs(10)));
+
+    assert_eq!(world.outcome(call), Ok(Success));
+}
+
+#[test]
+fn an_owner_that_is_frozen_with_its_clock_serves_no_old_version() {
+    super::known_issues::thaw_after_a_deploy(&[FIRST]);
+}

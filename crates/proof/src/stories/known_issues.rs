@@ -1,15 +1,13 @@
 //! Each of these is expected to fail, and is in the README.
 
 use super::cast::*;
-use crate::world::Event;
 
 #[test]
 #[should_panic = "WithinTheLimit"]
 fn a_machine_that_is_frozen_with_its_clock_takes_no_function_over_its_limit() {
     let mut world = World::selling(workers(3), 1, 3);
     let frozen = world.occupy();
-    world.inflict(Fault::Pause(frozen, secs(7)));
-    world.agenda.cancel_all(|event| matches!(event, Event::GuardFires(at, _) if at == frozen));
+    world.inflict(Fault::Freeze(frozen, secs(7)));
     world.wait(secs(6));
 
     world.buy(FOR_GOOD);
@@ -18,7 +16,7 @@ fn a_machine_that_is_frozen_with_its_clock_takes_no_function_over_its_limit() {
 }
 
 /// The owner, these nodes and one worker are parted from the rest, which take over and acknowledge a new version.
-fn thaw_after_a_deploy(frozen: &[Node]) {
+pub fn thaw_after_a_deploy(frozen: &[Node]) {
     let mut world = World::selling(workers(3), 3, 3);
     world.separate(&[FIRST, CALLER, C], &[Node::Etcd, SECOND, THIRD, A, B], FOR_GOOD);
     frozen.iter().for_each(|&node| world.inflict(Fault::Freeze(node, secs(5))));
@@ -31,13 +29,7 @@ fn thaw_after_a_deploy(frozen: &[Node]) {
 
 #[test]
 #[should_panic = "NothingStale"]
-fn an_owner_that_is_frozen_with_its_clock_serves_no_old_version() {
-    thaw_after_a_deploy(&[FIRST]);
-}
-
-#[test]
-#[should_panic = "NothingStale"]
-fn nor_does_one_that_is_frozen_together_with_a_front_end_and_a_worker() {
+fn an_owner_that_is_frozen_together_with_a_front_end_and_a_worker_serves_no_old_version() {
     thaw_after_a_deploy(&[FIRST, CALLER, C]);
 }
 
@@ -67,12 +59,13 @@ fn a_tenant_is_served_if_etcd_fails_just_as_it_is_handed_over() {
 }
 
 #[test]
-#[should_panic = "PlatformError"]
-fn a_run_whose_worker_wakes_within_its_lease_is_answered() {
-    let mut world = World::selling(workers(3), 1, 60);
-    let checkout = world.buy(secs(5));
+#[should_panic = "HostsSilent"]
+fn the_slot_of_a_vanished_host_is_free_within_seconds() {
+    let mut world = World::selling(workers(3), 1, 900);
+    let busy = world.occupy();
 
-    world.inflict(Fault::Pause(world.worker_of(checkout), secs(17)));
+    world.inflict(Fault::PowerOff(busy, FOR_GOOD));
 
-    assert_eq!(world.outcome(checkout), Ok(Success));
+    world.wait(secs(5));
+    assert_eq!(world.try_to_buy(), Ok(Success));
 }

@@ -87,3 +87,15 @@ fn a_permit_does_not_outlast_the_deadline() {
         world.wait(secs(5));
     }
 }
+
+#[test]
+fn a_run_that_reached_its_worker_late_causes_no_429_once_its_caller_is_answered() {
+    let mut world = World::selling(workers(1), 1, 3);
+    world.inflict(Fault::Lag { from: CALLER, to: A, by: ms(70), span: secs(1) });
+    let overrun = world.buy(FOR_GOOD);
+    while world.judge.call(overrun).answer.is_none() {
+        world.wait(ms(1));
+    }
+
+    assert_eq!(world.try_to_buy(), Ok(Success));
+}

@@ -65,6 +65,8 @@ impl World {
             Fault::Freeze(node, span) => {
                 prolong(&mut self.machine(node).paused_until, span);
                 self.machine(node).clock_at_zero -= span.as_micros() as u64;
+                self.machine(node).has_been_frozen = true;
+                self.agenda.cancel_all(|event| matches!(event, Event::GuardFires(at, _) if at == node));
             }
             Fault::Cut(senders, receivers, span) => {
                 for pair in senders.iter().flat_map(|&from| receivers.iter().map(move |&to| (from, to))) {

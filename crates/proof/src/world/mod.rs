@@ -63,6 +63,7 @@ pub struct Machine {
     pub is_up: bool,
     pub paused_until: Time,
     pub crowded_until: Time,
+    pub has_been_frozen: bool,
     /// How many times its process has started. It stands in for the numbers that a node draws at random.
     pub lives: u64,
     /// When its hosts last ceased to be retired.
@@ -249,6 +250,7 @@ impl Machine {
         Self {
             is_up: node == Node::Etcd,
             paused_until: Time(0),
+            has_been_frozen: false,
             crowded_until: Time(0),
             lives: 0,
             pardoned_at: Revision(0),

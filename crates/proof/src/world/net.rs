@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use lease::Time;
-use lease::time::{PLACEMENT_LINK_SILENCE, WORKER_LINK_SILENCE};
+use lease::time::{PLACEMENT_LINK_SILENCE, UNUSED_WORKER_LINK_SILENCE, WORKER_LINK_SILENCE};
 use protocol::*;
 
 use super::{Event, Node, World};
@@ -142,7 +142,11 @@ impl World {
             let pinged = self.net.ends.contains_key(&port.opposite()) && passes(self, port.peer, port.node);
             let to_placement =
                 matches!((port.node, port.peer), (Node::Placement(_), _) | (_, Node::Placement(_)));
-            let silence = if to_placement { PLACEMENT_LINK_SILENCE } else { WORKER_LINK_SILENCE };
+            let silence = match self.callers.get(&port.node) {
+                _ if to_placement => PLACEMENT_LINK_SILENCE,
+                Some(caller) if !caller.awaits_run_on(port.peer) => UNUSED_WORKER_LINK_SILENCE,
+                _ => WORKER_LINK_SILENCE,
+            };
             let Some(end) = self.net.ends.get_mut(&port) else { continue };
             if pinged && !end.severed {
                 end.heard_at = self.now;

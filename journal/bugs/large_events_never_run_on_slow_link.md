@@ -1,0 +1,17 @@
+# Large events never ran on a slow link, and were sent again without end
+
+**Found by:** A model checking a record of the whole cluster under faults.
+
+**Showed:** At 10 Mbit/s, an event of 1 MB was sent 35 times in 32 s and did not run. At 50 Mbit/s, 2 of a backlog of 100 ran in 42 s.
+
+**Cause:** An event has its whole timeout or does not begin, so it must begin within 600 ms of its lease. Its payload had to travel in that time, and was dropped when it came too late.
+
+**Fix:** The worker lets the payload [arrive](slow_payload_loses_its_lease.md), refuses the run, and keeps the bytes for a second. The dispatcher takes another lease at once, which is most likely for the seat that was just freed,
+and names the earlier run in place of a payload.
+
+**Tried:** That alone ran none of ten events at 8 Mbit/s. Others' payloads kept 0.4 s of bytes in the kernel, which delayed the second lease and then its permit. So if a run with a kept payload expires too,
+no new large payload is sent on that link until it has drained for a second.
+
+**Test:** `test_events_that_each_take_a_second_to_arrive_are_run`.
+
+**Cost:** A congested link still carries some payloads more than once. An event whose payload alone takes longer than its function's timeout and 2 s more is still sent again until the link is faster.
