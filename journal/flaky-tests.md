@@ -183,7 +183,7 @@ when the broker was paused, and waited its whole minute.
 | `test_a_worker_that_dies_says_so_in_the_logs_of_the_functions_that_were_printing` | A worker listed functions that had only a standby template there | Fixed in the system |
 | `test_a_neighbours_unpacked_files_leave_room_for_a_run` | [Three faults](neighbours.md) of the cache of code | Fixed in the system |
 | `test_no_more_starts_are_begun_for_inits_that_wait_for_a_core` | The test made a file in a sandbox's `/tmp` as root. If the template was ready in time the sandbox was a clone, in whose `/tmp` root has no ID. A forced clone gave `EOVERFLOW`, and a fresh process did not | The file is made as the sandbox's user. No assertion changed |
-| `test_failover`, `test_stale_host` | Seen only at a load of up to 220. The lab sends at a fixed rate, so this is probably [starvation](bugs/starved_machine_fails_invokes.md), but neither run was traced | Unchanged, and open |
+| `test_failover`, `test_stale_host` | Seen only at a load of up to 220. The lab sends at a fixed rate, so this is probably [starvation](bugs/starved_machine_fails_invokes.md), but neither run was traced | [Traced since](#starved-on-purpose) |
 
 ## A reading of the tests that changed after 0.3.0
 
@@ -206,3 +206,26 @@ The reader was a model that had written none of them. It ran nothing.
 One CI run failed 1,313 tests with `ENOSPC`, from about 100 s into the clusters' tests. A run then took about 38 GB: 12 for debug builds, 5 for the rest of `target/`, 4 for package caches, 14 for clusters (half of that the shared one's code), and 3 for pytest's own folders.
 No test ran away with the disk, so that machine most likely began with under 30 GB free. CI now builds without debug information or incremental state, and pytest keeps only failed tests' folders.
 Each failure is also written at once to `failures.txt` beside the clusters' logs, as several messages had been lost with runs that were cut short.
+
+## Starved on purpose
+
+Each of these had failed on a busy machine. To find out why, a cluster was confined to one or two cores beside a few spinners of a higher priority.
+
+| Test | Cause | Since then |
+|---|---|---|
+| `test_a_tenants_busy_sandboxes_do_not_starve_the_building_of_its_next` | It takes two things. With the sandboxes' weight cut, the init outlasts the invoke, which is a timeout (3 of 3). With a pause of the worker for 1.5 s as well, the init is not blamed, and the answer is a true 503 (3 of 3). The pause alone gave 200 | The test was wrong to demand 200. It takes a 503 only if the worker refused the run as expired, and now asserts that it refused none for a sandbox that was not built |
+| `test_a_timeout_with_a_large_heap_does_not_give_the_next_caller_a_429` | Its message was lost, and there are two ways. One is [a false 429](bugs/late_run_causes_429_after_its_timeout.md). In the other, a node stalls for the 45 ms between the worker's deadline and the front-end's, and the true answer is `OutcomeUnknown`. The test before it failed with that answer at a load of 200 | The first is fixed in the system. For the second, both tests set the scene again, at most twice. The next caller must succeed every time |
+| `test_stale_host`: "the host never had a lease" | By reading. The lab asks the present owner for the host's last lease, and a successor knows of none. On a starved machine an owner can be replaced with no fault | The lab leaves that figure out if the epoch has changed. No test asserts it |
+| `test_stale_host`: successes after their timeouts | The lab's own starvation. It notes a request as sent when it has queued the bytes, and reads answers late too. With the cluster and the lab starved, 2,714 of 79,000 were late. With the cluster starved as before and the lab on other cores, none of 79,000 was. Each is one run | Unchanged |
+| `test_failover`, `test_stale_host`: failed invokes | A front-end that gets less CPU than the lab's fixed rate needs refuses the excess with a GOAWAY, as it must. All 744 failures of `test_failover` were those, on a small share of one core. On two cores beside six ordinary spinners it failed none | Unchanged. No system serves a rate that it lacks the CPU for, and a lower rate would be an easier test |
+| `test_failover`: warm sandboxes lost | By reading. The roll call took every sandbox beyond a function's limit for a replacement, also one that was started because a worker seemed silent for 80 ms | It names each sandbox of the first roll call, and counts those that never serve again. Nothing is subtracted |
+| Exactly the limit runs; provisioned sandboxes | They assume that no worker is silent, for a second and for 80 ms. If one is, P5 allows the 503, and P19 demands that it is passed over | Unchanged, and open. Waiting for the worker would break P19, and a second try would let a system that is wrong now and then pass |
+
+## Eased checks, restored
+
+| Check | Now |
+|---|---|
+| The roll call's subtraction | Gone, as above |
+| One surplus excused any number of stops | The judge counts the orders. Each stop must leave the function its reservation. All seeds pass, and `crates/sabotage` shows that an owner which does not count its stops is caught |
+| Equal CPU shares had no kernel | `test_tenants_with_equal_limits_get_equal_cpu_whatever_their_runs_and_memory` compares CPU times, which does not depend on how much of a core the machine leaves |
+| `test_ticks` killed no dispatcher | It has since 447b82d2 |

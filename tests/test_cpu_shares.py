@@ -18,6 +18,16 @@ def handler(event, context):
     while os.path.exists(file):
         pass
 """
+TIMED = """
+import os, time
+
+def handler(event, context):
+    with open("/tmp/cpu", "wb") as hundredths:
+        os.mknod(file := "/tmp/" + event["hold"])
+        while os.path.exists(file):
+            os.path.exists("/tmp/spin") or time.sleep(0.02)
+            hundredths.truncate(int(100 * time.process_time()))
+"""
 
 
 def test_a_neighbours_clones_cost_a_busy_tenant_no_more_than_its_share(own_cluster):
@@ -53,3 +63,29 @@ def quotas(cluster, hold):
             quota, period = map(int, " ".join((tenant / file).read_text() for file in files).split())
             if quota > 0:
                 yield quota / period
+
+
+def test_tenants_with_equal_limits_get_equal_cpu_whatever_their_runs_and_memory(own_cluster):
+    """It compares CPU times, so it does not matter how much of the core a busy machine leaves."""
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    cluster.cli("node", "restart", "worker-0", through=["taskset", "-c", min(os.sched_getaffinity(0))])
+    cluster.until_serving()
+
+    with ThreadPoolExecutor(8) as pool, Hold() as many, Hold() as few:
+        for hold, runs, memory_mb in (few, 2, 1769), (many, 6, 10_240):
+            tenant = cluster.new_tenant()
+            tenant.deploy(code=zip_of({"index.py": TIMED}), Timeout=200, MemorySize=memory_mb)
+            for count in range(runs):
+                pool.submit(tenant.invoke, event=hold.event)
+                eventually(lambda hold=hold, count=count: hold.runs > count)
+        files = [[Path(f"/proc/{pid}/root/tmp/cpu") for pid in hold.pids] for hold in (many, few)]
+        for hold in many, few:
+            hold.touch("spin")
+
+        def hundredths():
+            return [sum(file.stat().st_size for file in own) for own in files]
+
+        before = hundredths()
+        after = eventually(lambda: sum(used := hundredths()) > sum(before) + 300 and used)
+
+    assert 0.4 < (after[0] - before[0]) / (sum(after) - sum(before)) < 0.6

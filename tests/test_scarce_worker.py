@@ -173,9 +173,14 @@ def test_a_tenants_busy_sandboxes_do_not_starve_the_building_of_its_next(own_clu
         for pid in hold.pids:
             (cgroup_of(pid, "cpu") / "cpu.shares").write_text("262144")
             Path(f"/proc/{pid}/root/tmp/spin").touch()
-        # Its runtime is then starved too, which is the function's own timeout.
-        tenant.invoke("next")
+        answer = tenant.http("POST", "/2015-03-31/functions/next/invocations", {})
 
+    # Its runtime is then starved too. That is the function's own timeout, or a run that has expired if the worker stalled as well.
+    # One whose sandbox has not been built is refused for another reason.
+    refusals = "lanternfish_leases_refused_total"
+    expired = cluster.metric("worker", refusals + r"\S*Expired")
+    assert answer.status == 200 or (answer.status == 503 and expired)
+    assert cluster.metric("worker", refusals + r"\S*(?:NoRoom|StartFailed|CodeUnavailable)") == 0
     assert "can't start a sandbox" not in (cluster.dir / "logs/worker-0.log").read_text()
 
 
