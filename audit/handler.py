@@ -50,8 +50,7 @@ def handle(event, context, **more):
     witness = connect()
 
     def tell(step, **facts):
-        left = context.get_remaining_time_in_millis() / 1000
-        print(json.dumps({"run": run, "step": step, "left": left, **facts}), file=witness, flush=True)
+        print(json.dumps({"run": run, "step": step, **facts}), file=witness, flush=True)
         return int(witness.readline())
 
     attempt = tell(

@@ -14,8 +14,6 @@ from .record import grouped
 
 CGROUPS = Path("/sys/fs/cgroup")
 GROWTH = {"memory_mb": 128, "descriptors": 64, "cgroups": 32, "disk_mb": 256}
-# Go frees a NATS server's pooled buffers after three collections, which come two minutes apart when it is idle.
-NATS_POOLS_LAST_S = 400
 LONG_LIFE_S = 600
 LONGEST_IDLE_S, FILES_PER_SANDBOX = KEEP_ALIVE_S + 3, 3  # Both from docs/operations.md.
 PORT, ESTABLISHED = 9001, "01"
@@ -33,22 +31,8 @@ class Watch:
             self.sample("load")
             time.sleep(5)
 
-    def sample_once_idle(self) -> None:
-        """A NATS server that holds too much is measured again until it can have freed its pools. The last sample counts."""
-        self.sample("after")
-        before = {sample.node: sample.memory_mb for sample in self.journal.read("samples", '"before"')}
-        end = time.time() + NATS_POOLS_LAST_S
-        while time.time() < end:
-            after = {sample.node: sample.memory_mb for sample in self.journal.read("samples", '"after"')}
-            grown = {name for name in before if after.get(name, 0) - before[name] > GROWTH["memory_mb"]}
-            servers = [node for node in self.nodes if node.name in grown and node.name.startswith("nats")]
-            if not servers:
-                return
-            time.sleep(10)
-            self.sample("after", servers)
-
-    def sample(self, phase, nodes=None):
-        for node in nodes or self.nodes:
+    def sample(self, phase):
+        for node in self.nodes:
             with contextlib.suppress(OSError, TypeError, ValueError):  # It is dead just now.
                 at, held = time.time(), self.measure(node)
                 self.journal.write("samples", node=node.name, phase=phase, at=at, **held)

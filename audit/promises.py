@@ -53,10 +53,7 @@ def retries_wait(record):
         for run, retry in itertools.pairwise(record.runs_by_token[call.token]):
             both, carriers = Fact(sent=run.began, done=retry.began), ("dispatcher", "placement", "worker")
             if run.step == "failed" and not disturbed(record, both, carriers, OUTAGE_S):
-                # A run that timed out before the witness read its last line had failed by then.
-                timed_out = run.deadline < run.at and run.at - run.began + run.waited >= TIMEOUT_S - SLACK_S
-                failed = max(run.arrived, run.deadline) if timed_out else run.at
-                yield (run, retry), retry.began - failed >= RETRY_S * 0.99  # Clocks drift.
+                yield (run, retry), retry.began - run.at >= RETRY_S * 0.99  # Clocks drift.
 
 
 @promise

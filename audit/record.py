@@ -3,7 +3,6 @@
 import collections
 import functools
 import json
-import math
 import os
 import sys
 from dataclasses import dataclass, field
@@ -83,18 +82,15 @@ class Journal:
 def runs_of(steps):
     """Each run was certainly under way from `began` to `until`, and perhaps for longer.
 
-    It `waited` so long for the witness, and its last line had `arrived` there by then. Its `deadline` was no
-    earlier than this, since it read the time that it had left after the witness had stamped the line before.
+    It `waited` so long for the witness.
     """
     runs = {}
     for step in steps:
         if run := runs.get(step.run):
             run.until, run.at, run.step = run.at, step.at, step.step
-            run.waited, run.arrived = run.waited + step.waited, step.at - step.waited
-            run.deadline = run.until + getattr(step, "left", math.inf)
+            run.waited += step.waited
         else:
             step.began = step.until = step.at
-            step.arrived, step.deadline = step.at - step.waited, math.inf
             runs[step.run] = step
     return list(runs.values())
 

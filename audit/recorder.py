@@ -35,7 +35,7 @@ def running(cluster: LocalCluster, journal: Journal) -> Iterator[Watch]:
         watch = Watch(cluster.running.values(), journal)
         fork(witness.serve, journal, cluster.witness)
         yield watch
-        watch.sample_once_idle()
+        watch.sample("after")
     finally:
         cluster.stop()
     watch.note_endings()

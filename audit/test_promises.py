@@ -7,7 +7,7 @@ import pytest
 from .cluster import ROLES
 from .features import CLONED, PROVISIONED, RETRIED, RETRIED_AT_LIMIT, STREAMED
 from .hostile import ACTS
-from .promises import PROMISES, answered_in_time, nothing_creeps, retries_wait
+from .promises import PROMISES, answered_in_time, nothing_creeps
 from .record import Fact, Record, runs_of
 from .timetable import timetable
 from .workload import ALIASED, CAPPED, DIARY, DOOR, PARCELS, POLITE, REBORN
@@ -99,7 +99,7 @@ class Story(Record):
 
     def run(self, token, code, at, step="finished", sandbox=None):
         names = dict(run=token, token=token, request_id=token, sandbox=sandbox or token)
-        times = dict(began=at, until=at + 0.8, at=at + 0.8, arrived=at + 0.8, waited=0, deadline=at + 4)
+        times = dict(began=at, until=at + 0.8, at=at + 0.8, waited=0)
         self.runs.append(Fact(code=code, step=step, **times, **names))
 
     def serve(self, token, function, at, version=1, sandbox=None, **facts):
@@ -187,9 +187,9 @@ PLANTED = [
     ),
     ("retries_wait", lambda s: s.run("poison", "mail/send/1", at=16)),
     ("retries_wait", lambda s: s.alter_run("poison", at=12.1, waited=0.3)),
-    ("retries_wait", lambda s: s.alter_run("poison", arrived=12.1, at=17.1, waited=5, deadline=11.9)),
-    ("retries_wait", lambda s: s.alter_run("poison", at=16.8, waited=5, deadline=12.1)),
-    ("retries_wait", lambda s: s.alter_run("poison", at=12.1, waited=2.5, deadline=12.2)),
+    ("retries_wait", lambda s: s.alter_run("poison", at=17.1, waited=5)),
+    ("retries_wait", lambda s: s.alter_run("poison", at=16.8, waited=5)),
+    ("retries_wait", lambda s: s.alter_run("poison", at=12.1, waited=2.5)),
     ("errors_are_true", lambda s: s.alter_run("threw", step="finished")),
     ("errors_are_true", lambda s: s.alter_call("overran", done=19.8)),
     ("errors_are_true", lambda s: s.run("overran", f"{DIARY}/1", at=16)),
@@ -270,17 +270,11 @@ def test_a_request_that_was_only_written_late_is_answered_in_time():
     assert all(held for _, held in answered_in_time(story))
 
 
-def test_a_failure_that_was_only_heard_late_makes_no_retry_early():
-    story = Story()
-    story.alter_run("poison", at=16.8, waited=5, deadline=11.9)
-    assert all(held for _, held in retries_wait(story))
-
-
 def test_a_run_lasts_only_as_long_as_the_witness_can_prove():
     said = [("begin", 1), ("alive", 2), ("finished", 9)]
-    steps = [Fact(run="a", step=step, at=at, waited=0, left=3) for step, at in said]
+    steps = [Fact(run="a", step=step, at=at, waited=0) for step, at in said]
     [run] = runs_of(steps)
-    assert (run.began, run.until, run.deadline, run.step) == (1, 2, 5, "finished")
+    assert (run.began, run.until, run.step) == (1, 2, "finished")
 
 
 def test_ten_minutes_of_timetable_fail_every_role_in_every_way():

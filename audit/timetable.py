@@ -114,7 +114,7 @@ class Victim:
         # The witness leaves once the cluster has been idle for long enough.
         while knock(options.witness, witness.PORT, 1) != "refused":
             time.sleep(1)
-        self.watch.sample_once_idle()
+        self.watch.sample("after")
         time.sleep(5)  # For the other machines to be measured too.
         run(PROGRAM, "down", "--dir", options.dir)
         self.watch.note_endings()

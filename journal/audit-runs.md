@@ -355,6 +355,9 @@ If a run may have timed out before the witness read its last line, the wait is n
 the same record then holds. A starved dispatcher that loses its shard can also repeat a run early, as documented. Without the first record that can't be ruled out.
 The stalled run also broke `attempts_are_not_wasted`, since its handlers really timed out. That check is unchanged.
 
+In 0.4.0 `retries_wait` has 0.1.0's form again, as has `nothing_leaks` for NATS. A witness that stalls for a whole timeout breaks the audit anyway, so the exception bought little.
+The wait after a real timeout is tested by the handler's own clock, in `tests/test_event_repeats.py`.
+
 ### Checks that had been eased
 
 | Change | Now |

@@ -2,8 +2,10 @@
 
 import fcntl
 import os
+import re
 import shutil
 import struct
+from pathlib import Path
 from uuid import UUID
 
 import pytest
@@ -140,3 +142,14 @@ def test_damage_beneath_the_page_cache_is_repaired(scene, tmp_path):
     finally:
         run("umount", "--lazy", scene.disk(store))
         image.unlink()
+
+
+def test_stores_give_back_the_memory_of_a_repair_once_they_are_idle(scene):
+    def held_mb(store):
+        status = Path(f"/proc/{scene.cluster.node(store)['pid']}/status").read_text()
+        return int(re.search(r"RssAnon:\s*(\d+)", status)[1]) >> 10
+
+    scene.send(120, pad="x" * 1_000_000)
+    scene.replace_disk(STORES[0], shutil.rmtree)
+
+    eventually(lambda: max(map(held_mb, STORES)) < 64 or print([*map(held_mb, STORES)]))

@@ -21,3 +21,6 @@ indexes alone are over 32 MB gets all ten collections each time.
 
 **Taken out again.** The design review found the fix worse than the fault: 300 MB of refused messages, to free sooner what Go frees by itself in about six minutes. It asked for the audit's bound to be corrected instead.
 A bound of 256 MB would have passed a real leak of that size. So `nothing_leaks` still allows 128, but gives a NATS server that holds more 400 s to free it. The test went with the mechanism.
+
+**Put back.** That wait eased a check that had failed. A model restoring eased checks ran the deleted test again: a minute after 120 MB of events and a repair,
+the servers still held 181 to 188 MB. The mechanism, its test and the audit's single sample are all back.

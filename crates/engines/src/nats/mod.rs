@@ -1,6 +1,7 @@
 //! Supervision of a NATS server.
 
 mod blocks;
+mod garbage;
 mod scrub;
 mod supervisor;
 

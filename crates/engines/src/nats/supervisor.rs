@@ -22,7 +22,7 @@ use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{Instant, sleep};
 use wire::report_failure;
 
-use super::{blocks, scrub};
+use super::{blocks, garbage, scrub};
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 const RELOAD_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -56,6 +56,7 @@ impl Supervisor {
         let mut own = self.config.clone();
         own.topology.nodes = vec![own.node.clone()];
         let connection = Servers::connect(&own).expect("it is given one server")[0].clone();
+        tokio::spawn(garbage::collect_when_idle(self.config.node.metrics, connection.clone()));
         loop {
             let scrub = tokio::spawn(scrub::until_damaged(self.config.data_dir.clone(), connection.clone()));
             let making_streams = tokio::spawn(connection.clone().make_streams());
