@@ -14,4 +14,6 @@ when it is next copied.
 
 **Cost:** 36 bytes and a pass of AES-GCM for each message that has events, from cluster version 11. Queued events are lost with
 `seal.key`, and a store's disk can't be moved to another cluster.
-A front-end that starts while etcd is down does not know the cluster version, and writes the earlier format until it does.
+
+**A gap in that fix:** A model testing the operator's tools found that a front-end which started while etcd was down wrote the earlier format.
+It now takes the cluster version from its saved catalog (`test_nor_one_that_came_through_a_front_end_that_started_without_etcd`).

@@ -108,6 +108,7 @@ pub(crate) fn read(config: &NodeConfig) -> Result<Catalog> {
     let sealed = fs::read(config.data_dir.join(FILE)).context("reading the saved catalog")?;
     let Saved { keys, accounts, domains, resources, account_revisions, version } =
         decode(&Seal::load(&config.credentials_dir)?.open(FILE, &sealed)?)?;
+    wire::learn_cluster_version(version);
     let account = |(tenant, moved, functions): (Tenant, _, Vec<Function>)| {
         let functions = functions.into_iter().map(|it| (it.name.clone(), Arc::new(it))).collect();
         let resources = resources.get(&tenant.id).cloned().unwrap_or_default();
