@@ -9,7 +9,7 @@ import pytest
 import test_mappings
 from confluent_kafka import TopicPartition
 from confluent_kafka.admin import NewPartitions, NewTopic
-from harness import eventually, zip_of
+from harness import eventually, refused, zip_of
 from harness.brokers import BROKERS, NETWORK, PLAIN, Topic
 from harness.events import runs
 from harness.relay import relay
@@ -68,22 +68,22 @@ def test_latest_is_the_topics_end_at_creation_whatever_its_records_timestamps(te
     eventually(lambda: sorted(numbers(tenant)) == [0, 1, 2])
 
 
-def test_a_latest_mapping_with_no_stored_ends_reads_all_of_a_later_partition(cluster, brokers):
+def test_latest_is_refused_while_no_broker_can_say_where_the_topic_ends(cluster, brokers):
     tenant, topic = set_up(cluster.new_tenant(), network=None), brokers.topic(partitions=1)
-    a_minute_ago = int((time.time() - 60) * 1000)
-    topic.send([{"n": -1}], timestamp=a_minute_ago)
-    uuid = connect(tenant, topic.source, StartingPosition="LATEST")
+
+    with refused(400, "InvalidParameterValueException", "where the topic ends"):
+        connect(tenant, topic.source, StartingPosition="LATEST")
+
     cluster.cli("tenant", "grant", tenant.name, NETWORK)
-    eventually(topic.is_drained)
-    tenant.client.update_event_source_mapping(UUID=uuid, Enabled=False)
-    admin = topic.admin()
-    admin.create_partitions([NewPartitions(topic.name, 2)])[topic.name].result()
-    eventually(lambda: len(admin.list_topics(topic.name).topics[topic.name].partitions) == 2)
-
-    topic.send([{"n": 0, "lane": 1}], timestamp=a_minute_ago)
-    tenant.client.update_event_source_mapping(UUID=uuid, Enabled=True)
-
+    connect(tenant, topic.source, StartingPosition="LATEST")
+    topic.send([{"n": 0}], timestamp=int((time.time() - 60) * 1000))
     eventually(lambda: numbers(tenant) == [0])
+
+
+def make_anew(topic):
+    admin = topic.admin()
+    admin.delete_topics([topic.name])[topic.name].result()
+    admin.create_topics([NewTopic(topic.name, 1)])[topic.name].result()
 
 
 def test_a_topic_that_is_made_anew_during_a_run_is_read_from_its_beginning(tenant, brokers):
@@ -91,10 +91,8 @@ def test_a_topic_that_is_made_anew_during_a_run_is_read_from_its_beginning(tenan
     topic.send([{"n": 0}, {"n": 1, "sleep": 6}])
     connect(tenant, topic.source, BatchSize=1)
     eventually(lambda: numbers(tenant))
-    admin = topic.admin()
 
-    admin.delete_topics([topic.name])[topic.name].result()
-    admin.create_topics([NewTopic(topic.name, 1)])[topic.name].result()
+    make_anew(topic)
     topic.send([{"n": n} for n in range(2, 7)])
 
     eventually(lambda: set(numbers(tenant)) == set(range(7)))
@@ -118,18 +116,86 @@ def test_a_deleted_mappings_last_run_neither_undoes_a_reset_nor_overlaps_its_suc
     assert again[0] >= first[1]
 
 
-@pytest.mark.xfail(reason="journal/bugs/latest_skips_start_of_recreated_topic.md")
-def test_latest_reads_all_of_a_topic_that_was_made_anew_while_nothing_polled(tenant, brokers):
-    topic = brokers.topic(partitions=1)
-    topic.send([{"n": -1}])
-    uuid, admin = connect(tenant, topic.source, StartingPosition="LATEST", Enabled=False), topic.admin()
-    admin.delete_topics([topic.name])[topic.name].result()
-    admin.create_topics([NewTopic(topic.name, 1)])[topic.name].result()
-    topic.send([{"n": 0}, {"n": 1}])
+@pytest.mark.parametrize("end", ["record", "marker", "expired"])
+def test_latest_reads_all_of_a_topic_that_was_made_anew_while_nothing_polled(tenant, brokers, end):
+    def send(topic, n, seconds_ahead):
+        producer = topic.producer(**{"transactional.id": f"{topic.name}/{n}"} if end == "marker" else {})
+        if end == "marker":
+            producer.init_transactions()
+            producer.begin_transaction()
+        topic.send([{"n": n}], producer, timestamp=int((time.time() + seconds_ahead) * 1000))
+        if end == "marker":
+            producer.commit_transaction()
 
+    topic, kept, uuids = brokers.topic(partitions=1), brokers.topic(partitions=1), []
+    for it in topic, kept:
+        send(it, -1, 1800)
+        if end == "expired":
+            admin, first = it.admin(), TopicPartition(it.name, 0, 1)
+            admin.delete_records([first])[first].result()
+        uuids.append(connect(tenant, it.source, StartingPosition="LATEST", Enabled=False))
+    make_anew(topic)
+    for n, it in enumerate([topic, topic, kept]):
+        send(it, n, -600)
+
+    for uuid in uuids:
+        tenant.client.update_event_source_mapping(UUID=uuid, Enabled=True)
+
+    assert sorted(eventually(lambda: {1, 2} <= set(it := numbers(tenant)) and it)) == [0, 1, 2]
+
+
+@pytest.mark.parametrize("new_records", [4, 9])
+def test_an_offset_that_is_committed_into_a_later_topic_of_that_name_skips_nothing(
+    tenant, brokers, new_records
+):
+    topic, new = brokers.topic(partitions=1), range(100, 100 + new_records)
+    topic.send([{"n": n, "sleep": 8 * (n == 2)} for n in range(6)])
+    uuid = connect(tenant, topic.source, BatchSize=1)
+    eventually(lambda: 1 in numbers(tenant))
+
+    tenant.client.update_event_source_mapping(UUID=uuid, Enabled=False)
+    make_anew(topic)
+    topic.send([{"n": n} for n in new])
+    eventually(lambda: tenant.client.get_event_source_mapping(UUID=uuid).get("LastProcessingResult") != "OK")
     tenant.client.update_event_source_mapping(UUID=uuid, Enabled=True)
 
-    assert eventually(lambda: numbers(tenant))[0] == 0
+    eventually(lambda: set(new) <= set(numbers(tenant)))
+
+
+@pytest.mark.parametrize("place", ["marker", "aborted"])
+def test_a_new_and_smaller_topic_is_noticed_whatever_is_in_the_last_records_place(tenant, brokers, place):
+    topic = brokers.topic(partitions=2)
+    producer = topic.producer(**{"transactional.id": topic.name})
+    producer.init_transactions()
+    topic.send([{"n": 0}, {"n": 1, "sleep": 8}])
+    uuid = connect(tenant, topic.source, BatchSize=1)
+    eventually(lambda: numbers(tenant))
+
+    make_anew(topic)
+    if place == "aborted":
+        topic.send([{"n": 2}])
+    producer.begin_transaction()
+    topic.send([{"n": 2}], producer)
+    (producer.abort_transaction if place == "aborted" else producer.commit_transaction)()
+    topic.send([{"n": 3}])
+
+    assert set(eventually(lambda: 3 in (it := numbers(tenant)) and it)) == {0, 1, 2, 3}
+    eventually(lambda: last_result(tenant, uuid) == "OK")
+
+
+def test_a_runs_report_of_a_failure_counts_though_reports_are_turned_off_meanwhile(tenant, brokers):
+    queue, topic = brokers.queue(VisibilityTimeout=1), brokers.topic(partitions=1)
+    code = test_mappings.HANDLER.replace("    began =", "    print('began', bodies[0]['n'])\n    began =")
+    tenant.client.update_function_code(FunctionName="mail", ZipFile=zip_of({"index.py": code}))
+    uuids = []
+    for n, source in enumerate([queue, topic]):
+        source.send([{"n": n, "sleep": 4, "fail_until": time.time() + 3600}])
+        uuids.append(connect(tenant, source.source, **test_mappings.REPORTS))
+        eventually(lambda n=n: f"began {n}" in tenant.cli("logs", "mail").stdout)
+
+        tenant.client.update_event_source_mapping(UUID=uuids[n], FunctionResponseTypes=[])
+
+    eventually(lambda: min(map(numbers(tenant).count, [0, 1])) >= 2)
 
 
 def test_a_tombstone_passes_a_filter_and_header_bytes_are_signed(tenant, brokers):
@@ -183,13 +249,12 @@ def test_neither_a_moment_without_concurrency_nor_down_uses_up_a_receive(brokers
 
 
 def test_latest_holds_beside_a_silent_broker_and_in_a_group_with_some_offsets(cluster, tenant, brokers):
-    late, topic = set_up(cluster.new_tenant(), network=None), brokers.topic(partitions=2)
+    late, topic = set_up(cluster.new_tenant()), brokers.topic(partitions=2)
     a_minute_ago, used = int((time.time() - 60) * 1000), replace(topic, group="used")
     topic.send([{"n": -1, "lane": lane} for lane in range(2)], timestamp=a_minute_ago)
     with used.consumer() as consumer:
         consumer.commit(offsets=[TopicPartition(topic.name, 0, 1)], asynchronous=False)
     connect(late, used.source, StartingPosition="LATEST")
-    cluster.cli("tenant", "grant", late.name, NETWORK)
     with brokers.listening(7200):
         connect(tenant, topic.at(f"{BROKERS}:7200", PLAIN), StartingPosition="LATEST")
 

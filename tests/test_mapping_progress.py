@@ -149,27 +149,30 @@ def test_a_functions_later_invokes_are_not_taken_for_a_killed_dispatchers_runs(c
     at_once(5, act)
 
 
-@pytest.mark.xfail(reason="journal/bugs/kafka_batch_overlaps_its_repeat.md")
 def test_a_batch_does_not_overlap_its_repeat_when_its_dispatcher_is_killed(cluster, brokers):
     tenant, topic = set_up(tenant_of_each_dispatcher(cluster)[0]), brokers.topic(partitions=1)
     faults = DispatcherFaults(cluster)
     faults.until_working()
-    topic.send([{"n": 0}, {"n": 1, "sleep": 5}])
+    topic.send([{"n": 0}, {"n": 1, "sleep": 8}, {"n": 2}])
     connect(tenant, topic.source, BatchSize=1)
     eventually(lambda: numbers(tenant))
 
     with faults.killed():
-        assert peak(eventually(lambda: len(it := runs(tenant)) >= 3 and it, within=20)) == 1
+        eventually(lambda: set(numbers(tenant)) == {0, 1, 2})
+
+    assert peak(runs(tenant)) == 1
 
 
-@pytest.mark.xfail(reason="journal/bugs/kafka_record_holds_up_its_partition.md")
-def test_a_record_that_always_fails_can_be_given_up(tenant, brokers):
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/kafka_record_holds_up_its_partition.md"
+)
+def test_a_record_that_always_fails_holds_up_no_other(tenant, brokers):
     topic = brokers.topic(partitions=1)
     topic.send([{"n": 0, "fail_until": time.time() + 3600, "throw": True}, {"n": 1}])
 
-    connect(tenant, topic.source, BatchSize=1, MaximumRetryAttempts=1)
+    connect(tenant, topic.source, BatchSize=1)
 
-    eventually(lambda: 1 in numbers(tenant))
+    assert 1 in eventually(lambda: len(it := numbers(tenant)) >= 6 and it)
 
 
 def test_a_throttled_fetch_is_no_error(tenant, brokers):

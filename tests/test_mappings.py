@@ -141,7 +141,7 @@ def test_a_queue_is_drained_in_lambdas_event_shape(tenant, brokers):
     eventually(lambda: tenant.client.get_event_source_mapping(UUID=uuid).get("LastProcessingResult") != "OK")
     queue.send([{"n": n} for n in range(25)])
     filters = {"Filters": [{"Pattern": json.dumps({"body": {"n": [{"numeric": [">=", 5]}]}})}]}
-    window = {"BatchSize": 100, "MaximumBatchingWindowInSeconds": 5}
+    window = {"BatchSize": 100, "MaximumBatchingWindowInSeconds": 2}
     tenant.client.update_event_source_mapping(UUID=uuid, Enabled=True, FilterCriteria=filters, **window)
     eventually(queue.is_drained)
     [_, batch] = eventually(lambda: (it := runs(tenant))[1:] and it)

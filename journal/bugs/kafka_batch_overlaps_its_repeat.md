@@ -1,15 +1,19 @@
-# After a dispatcher is lost, a Kafka batch may overlap its own repeat
-
-Open.
+# After a dispatcher was lost, a Kafka batch could overlap its own repeat
 
 **Found by:** It was on record in the manual.
 
-**Cause:** The lost dispatcher's run goes on, and nothing records which partitions it had running. [An orderly
-hand-over](restart_doubles_maximum_concurrency.md) has no overlap.
+**Showed:** A dispatcher was killed during a run of 8 s. Its successor started the same record 2 s later.
 
-**Why it is open:** No fix was built. [SQS's](lost_dispatcher_doubles_maximum_concurrency.md) would stop every partition until the
-function's longest run has ended, which breaks the promise that another dispatcher goes on in about 2 s. Waiting for one partition
-alone needs a tag on each lease, which workers must report to a new owner.
+**Cause:** The lost dispatcher's run goes on, and nothing records which partitions it had running.
 
-**Test:** `test_a_batch_does_not_overlap_its_repeat_when_its_dispatcher_is_killed` in `tests/test_mapping_progress.py`, expected
-to fail.
+**Fix:** As [for SQS](lost_dispatcher_doubles_maximum_concurrency.md), the successor asks the owner for the function's runs from
+before the takeover. A partition that has records after its committed offset waits until there are none, and holds no memory
+meanwhile. One that had nothing left to run does not wait.
+
+**What is left:** A dispatcher that is paused between deciding to run a batch and getting its lease can still start that batch
+when it wakes. Ruling that out needs the owner to fence dispatchers.
+
+**Test:** `test_a_batch_does_not_overlap_its_repeat_when_its_dispatcher_is_killed` in `tests/test_mapping_progress.py`.
+
+**Cost:** After a dispatcher is lost, a busy partition waits for the function's longest run from before, whoever began it: at most
+its timeout. A wait of over 3 s is shown as a problem.

@@ -12,11 +12,9 @@ other partition starts from its oldest record. For a mapping with no stored ends
 of reach, all starting offsets are found once and committed in one call. After that, a partition with no committed offset starts
 from its oldest record.
 
-**What no fix can do:** If the brokers can't be reached during the creation, Kafka keeps nothing but timestamps to say which
-records came after it. Starting from the end as first seen, as Lambda does, would skip more. Starting from the oldest would run a
-topic's whole history whenever a grant came late.
+A creation that gets no ends is [now refused](latest_goes_by_timestamps_without_brokers.md).
 
-**Test:** `test_latest_is_the_topics_end_at_creation_whatever_its_records_timestamps` and
-`test_a_latest_mapping_with_no_stored_ends_reads_all_of_a_later_partition` in `tests/test_mapping_losses.py`.
+**Test:** `test_latest_is_the_topics_end_at_creation_whatever_its_records_timestamps` in `tests/test_mapping_losses.py`, and
+`test_a_latest_mapping_with_no_stored_ends_reads_all_of_a_later_partition` in `tests/test_triggers_in_upgrade.py`.
 
 **Cost:** Creating such a mapping waits for its brokers, up to 5 s. The stored field is written from cluster version 11.

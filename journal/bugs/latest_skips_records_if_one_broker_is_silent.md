@@ -7,7 +7,7 @@ skipped. Without stored ends, a group that had an offset for one partition ran a
 
 **Cause:** The next broker was asked only after 10 s. Any committed offset was taken for the mapping's own first commit.
 
-**Fix:** The next broker is asked as well after 0.4 s. Only a marked commit counts, unless the mapping is from 0.3.0.
+**Fix:** The next broker is asked as well after 0.4 s. A new mapping [always has stored ends](latest_goes_by_timestamps_without_brokers.md).
 
 **Test:** `test_latest_holds_beside_a_silent_broker_and_in_a_group_with_some_offsets` in `tests/test_mapping_losses.py`.
 

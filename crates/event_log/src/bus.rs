@@ -48,6 +48,9 @@ pub struct Heartbeat {
     /// The same for each tenant's runs in its unreserved concurrency.
     #[serde(default, with = "Since::<11>")]
     pub finishing_runs: Vec<(TenantId, u32)>,
+    /// The tenants whose events, over all front-ends, are ahead of their rate, and by how many milliseconds.
+    #[serde(default, with = "Since::<11>")]
+    pub write_debts: Vec<(TenantId, u32)>,
 }
 
 /// How many events a shard holds.
@@ -117,7 +120,7 @@ pub struct Reply {
     pub triggers: Vec<model::TriggerStatus>,
     /// `None` if the brokers have not answered yet.
     #[serde(default, with = "Since::<11>")]
-    pub topic_ends: Option<model::Offsets>,
+    pub topic_ends: Option<model::TopicEnds>,
 }
 
 #[derive(Serialize, Deserialize)]

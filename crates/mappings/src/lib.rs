@@ -13,6 +13,7 @@ mod filter;
 mod grants;
 mod kafka;
 mod lanes;
+mod orphans;
 mod poller;
 mod spec;
 mod sqs;

@@ -109,6 +109,11 @@ impl Poller {
         self.spec.borrow().clone()
     }
 
+    /// A run's report of failures counts if this held at either its start or its end.
+    pub fn reports_items(&self) -> bool {
+        self.spec().mapping.reports_item_failures
+    }
+
     /// The latest spec that names this poller's broker. Another broker's credentials must not be sent to it.
     pub fn access(&self) -> Rc<Spec> {
         self.access.borrow().clone()

@@ -13,8 +13,8 @@ use event_source::SharedRuns;
 use init::EgressPolicy;
 use invoker::Invoker;
 use model::{
-    Account, Catalog, InvokeError, Mapping, MappingLane, MappingSource, NodeConfig, Offsets, ResourceKind,
-    TenantId, TriggerStatus,
+    Account, Catalog, InvokeError, Mapping, MappingLane, MappingSource, NodeConfig, ResourceKind, TenantId,
+    TopicEnds, TriggerStatus,
 };
 use tokio::sync::{oneshot, watch};
 use tokio::task::{LocalSet, spawn_local};
@@ -51,7 +51,7 @@ pub(crate) struct Shared {
 struct EndsRequest {
     tenant: TenantId,
     mapping: Mapping,
-    answer: oneshot::Sender<Result<Offsets>>,
+    answer: oneshot::Sender<Result<TopicEnds>>,
 }
 
 impl Shared {
@@ -127,7 +127,7 @@ impl Pollers {
     }
 
     /// Where each partition ends, for a Kafka mapping that is about to be made. `None` if there is no answer yet.
-    pub async fn topic_ends(&self, tenant: TenantId, mapping: Mapping) -> Option<Result<Offsets>> {
+    pub async fn topic_ends(&self, tenant: TenantId, mapping: Mapping) -> Option<Result<TopicEnds>> {
         let (answer, ends) = oneshot::channel();
         lock(&self.0.ends_wanted).push(EndsRequest { tenant, mapping, answer });
         timeout(KAFKA_ENDS_TIMEOUT, ends).await.ok()?.ok()
@@ -245,7 +245,7 @@ impl Supervisor {
             let spec =
                 Spec::new(catalog.accounts.get(&tenant).context(InvokeError::NotFound)?, &mapping, None)?;
             let MappingSource::Kafka(topic) = mapping.source else { bail!("only a topic has offsets") };
-            kafka::ends(
+            kafka::ends::find(
                 Poller::new(links, String::new(), spec.into(), budget, Status::default()).into(),
                 topic,
             )

@@ -24,6 +24,8 @@ pub const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 pub const MAX_SUSPENSION: Duration = Duration::from_secs(60);
 /// A poller that starts this soon after a takeover may have had a predecessor.
 pub const TAKEOVER_TIME: Duration = Duration::from_secs(3);
+/// Longer than any run, with its init.
+pub const MAX_ORPHAN_AGE: Duration = Duration::from_secs(3600);
 pub const ORPHANS_COUNT_FROM: model::ProtocolVersion = model::ProtocolVersion(11);
 pub const ORPHAN_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// Of the lanes that a dispatcher is finishing, in one heartbeat.
@@ -94,6 +96,9 @@ pub const KAFKA_MAX_THROTTLE: Duration = Duration::from_secs(300);
 pub const KAFKA_MAX_BROKERS: usize = 16;
 /// Within the 2 s after which control asks again.
 pub const KAFKA_ENDS_TIMEOUT: Duration = Duration::from_millis(1700);
+/// From the start of that time. An end whose last record has not been read by then is stored without it.
+pub const KAFKA_FINGERPRINTS_TIMEOUT: Duration = Duration::from_millis(1300);
+pub const KAFKA_FINGERPRINTS_AT_ONCE: usize = 32;
 pub const KAFKA_FETCH_WAIT: Duration = Duration::from_secs(2);
 pub const KAFKA_COMMIT_INTERVAL: Duration = Duration::from_millis(50);
 /// Kafka's own limit. The broker chooses the number, and we pay for it.

@@ -67,16 +67,38 @@ pub struct KafkaTopic {
     pub group: String,
     /// For a partition that has no committed offset.
     pub start: StartingPosition,
-    /// What [`StartingPosition::Latest`] stands for, if the brokers could be asked then. Any other partition was added later.
+    /// What [`StartingPosition::Latest`] stands for, from cluster version 11. Any other partition was added later.
     #[serde(default)]
-    pub ends_at_creation: Option<Offsets>,
-    /// Whether all of the mapping's commits can be told from other consumers'. Release 0.3.0 left them unmarked.
+    pub ends_at_creation: Option<BTreeMap<i32, i64>>,
+    /// See [`PartitionEnd::checksum`].
     #[serde(default, with = "crate::Since::<11>")]
-    pub marks_commits: bool,
+    pub end_checksums: BTreeMap<i32, u32>,
+}
+
+impl KafkaTopic {
+    pub fn with_ends(self, ends: &TopicEnds) -> Self {
+        Self {
+            ends_at_creation: Some(ends.iter().map(|(index, end)| (*index, end.offset)).collect()),
+            end_checksums: ends.iter().filter_map(|(index, end)| Some((*index, end.checksum?))).collect(),
+            ..self
+        }
+    }
+
+    pub fn end_at_creation(&self, partition: i32) -> Option<PartitionEnd> {
+        let offset = *self.ends_at_creation.as_ref()?.get(&partition)?;
+        Some(PartitionEnd { offset, checksum: self.end_checksums.get(&partition).copied() })
+    }
 }
 
 /// By partition.
-pub type Offsets = BTreeMap<i32, i64>;
+pub type TopicEnds = BTreeMap<i32, PartitionEnd>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PartitionEnd {
+    pub offset: i64,
+    /// Of what is just before the offset, if it could be read in time. It tells this topic from a later one of the same name.
+    pub checksum: Option<u32>,
+}
 
 /// One of a topic's partitions, or with 0 any one of the runs that a queue may have at once.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

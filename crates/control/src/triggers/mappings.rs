@@ -12,14 +12,16 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use event_log::{Action, Inquiry};
 use model::{
-    Account, BrokerAccess, Destination, KafkaTopic, Mapping, MappingSource, Offsets, ProtocolVersion,
-    Qualifier, ResourceKind, SqsQueue, StartingPosition, TriggerStatus,
+    Account, BrokerAccess, Destination, KafkaTopic, Mapping, MappingSource, ProtocolVersion, Qualifier,
+    ResourceKind, SqsQueue, StartingPosition, TopicEnds, TriggerStatus,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
-use super::{Others, Tag, add_tags, function_arn, milliseconds, seconds, statuses, without_nulls};
+use super::{
+    NEW_SYNTAX_FROM, Others, Tag, add_tags, function_arn, milliseconds, seconds, statuses, without_nulls,
+};
 use crate::caller::Caller;
 use crate::error::{Error, Result, within_quota};
 use crate::request::{Body, Paging, Path, Query, in_range, no_longer_than};
@@ -29,8 +31,8 @@ use crate::{Control, Routes};
 const MAX_MAPPINGS: usize = 100;
 const MAX_FILTERS: usize = 10;
 const MAX_BROKERS: usize = 10;
-const TOPIC_ENDS_TIMEOUT: Duration = Duration::from_secs(5);
-const TOPIC_ENDS_RETRIES: usize = 3;
+const TOPIC_ENDS_TIMEOUT: Duration = Duration::from_secs(8);
+const TOPIC_ENDS_RETRIES: usize = 12;
 const TOPIC_ENDS_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const TOPIC_ENDS_FROM: ProtocolVersion = ProtocolVersion(11);
 const REPORT_FAILURES: &str = "ReportBatchItemFailures";
@@ -163,7 +165,7 @@ impl Creation {
             group: no_longer_than("consumerGroupId", group, 200)?,
             start,
             ends_at_creation: None,
-            marks_commits: wire::cluster_version() >= TOPIC_ENDS_FROM,
+            end_checksums: BTreeMap::new(),
         }))
     }
 }
@@ -209,6 +211,11 @@ impl Settings {
                 .map_err(|error| Error::invalid(format!("{error:#}")))?;
             if matches!(mapping.source, MappingSource::Kafka(_)) && !filters.are_on_value_only() {
                 return Err(Error::invalid("A Kafka mapping can filter only on value."));
+            }
+            if filters.has_dotted_names() && wire::cluster_version() < NEW_SYNTAX_FROM {
+                return Err(Error::invalid(
+                    "A filter's names can't have dots until the operator finishes the cluster's upgrade. Nest them instead.",
+                ));
             }
         }
         if let Some(types) = &self.function_response_types {
@@ -259,7 +266,7 @@ impl Settings {
 
 async fn create(caller: Caller, Body(request): Body<Creation>) -> Result<(StatusCode, Json<Value>)> {
     let uuid = uuid::Uuid::new_v4().to_string();
-    let source = request.source(&uuid, wire::unix_ms())?;
+    let source = request.source(&uuid, caller.control.store_clock.now())?;
     let name = request
         .settings
         .function_name
@@ -289,30 +296,41 @@ async fn create(caller: Caller, Body(request): Body<Creation>) -> Result<(Status
         && wire::cluster_version() >= TOPIC_ENDS_FROM
     {
         caller.rehearse(&[], |account| add(account, &mapping)).await?;
-        let ends_at_creation = topic_ends(&caller, &mapping).await;
-        mapping.source = MappingSource::Kafka(KafkaTopic { ends_at_creation, ..topic.clone() });
+        let ends = topic_ends(&caller, &mapping).await?;
+        mapping.source = MappingSource::Kafka(topic.clone().with_ends(&ends));
     }
     caller.edit(|account| add(account, &mapping)).await?;
     Ok((StatusCode::ACCEPTED, Json(describe(&caller, &uuid, &mapping, None))))
 }
 
-/// `None` if the brokers can't be asked. The mapping is made all the same, and shows why once it is polled.
-async fn topic_ends(caller: &Caller, mapping: &Mapping) -> Option<Offsets> {
+/// Only the brokers can tell which records came before the mapping, and only now.
+async fn topic_ends(caller: &Caller, mapping: &Mapping) -> Result<TopicEnds> {
     let inquiry = Inquiry { tenant: caller.id, action: Action::TopicEnds(mapping.clone().into()) };
+    let mut cause = None;
     let ask = async {
         // A topic that has just been made may have no leaders for a moment.
-        let mut failures = 0..TOPIC_ENDS_RETRIES;
-        loop {
-            let _turn = caller.locks.asking_dispatcher.lock().await;
-            match caller.control.dispatchers.inquire(&inquiry).await.map(|reply| reply.topic_ends) {
-                Ok(Some(ends)) => return Some(ends),
-                Ok(None) => {}
-                Err(_) => _ = failures.next()?,
-            }
+        for _ in 0..=TOPIC_ENDS_RETRIES {
+            let turn = caller.locks.asking_dispatcher.lock().await;
+            cause = Some(
+                match caller.control.dispatchers.inquire(&inquiry).await.map(|reply| reply.topic_ends) {
+                    Ok(Some(ends)) => return Some(ends),
+                    Ok(None) => "they did not answer in time".into(),
+                    Err(error) => format!("{error:#}"),
+                },
+            );
+            drop(turn);
             sleep(TOPIC_ENDS_RETRY_INTERVAL).await;
         }
+        None
     };
-    timeout(TOPIC_ENDS_TIMEOUT, ask).await.ok()?
+    let ends = timeout(TOPIC_ENDS_TIMEOUT, ask).await.ok().flatten();
+    ends.ok_or_else(|| match cause {
+        Some(cause) => Error::invalid(format!(
+            "LATEST needs the brokers to say where the topic ends: {cause}. Try again once they can be reached, or start from \
+             TRIM_HORIZON or AT_TIMESTAMP."
+        )),
+        None => Error::unavailable("No dispatcher could ask the brokers where the topic ends. Try again."),
+    })
 }
 
 async fn update(

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 
 use super::codec::Reader;
+use super::fingerprint::Fingerprint;
 use crate::dial::Address;
 
 pub struct Fetched<'a> {
@@ -21,10 +22,19 @@ pub struct Fetched<'a> {
 pub struct Position {
     pub offset: i64,
     pub leader_epoch: i32,
+    /// Says which log the offset is of. Kafka takes a commit for any topic of that name.
+    pub(super) last_read: Option<Fingerprint>,
+}
+
+impl Position {
+    pub(super) fn metadata(&self) -> String {
+        let last_read = self.last_read.map(|it| format!(" {}:{}", it.offset, it.checksum));
+        format!("{COMMIT_MARK}{}", last_read.unwrap_or_default())
+    }
 }
 
 /// It tells a mapping's commits from those of the tenant's own tools and consumers.
-pub const COMMIT_METADATA: &str = "lanternfish";
+const COMMIT_MARK: &str = "lanternfish";
 
 pub struct Commit {
     pub position: Position,
@@ -78,9 +88,14 @@ pub fn committed(answer: &mut Reader) -> Result<BTreeMap<i32, Commit>> {
     let offsets = answer.topic(|it| {
         let (index, offset, leader_epoch, metadata, ()) =
             (it.i32()?, it.i64()?, it.i32()?, it.text()?, it.error_code()?);
+        let ours = metadata.strip_prefix(COMMIT_MARK);
+        let last_read = ours.and_then(|it| {
+            let (offset, checksum) = it.trim_start().split_once(':')?;
+            Some(Fingerprint { offset: offset.parse().ok()?, checksum: checksum.parse().ok()? })
+        });
         Ok((
             index,
-            Commit { position: Position { offset, leader_epoch }, is_ours: metadata == COMMIT_METADATA },
+            Commit { position: Position { offset, leader_epoch, last_read }, is_ours: ours.is_some() },
         ))
     })?;
     Ok(offsets.into_iter().filter(|(_, it)| it.position.offset >= 0).collect())

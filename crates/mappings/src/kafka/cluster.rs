@@ -10,7 +10,7 @@ use std::rc::Rc;
 use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use model::{KafkaTopic, Offsets};
+use model::KafkaTopic;
 use tokio::time::timeout;
 
 use super::answers::{Leader, Metadata};
@@ -18,6 +18,9 @@ use super::connection::{Connection, Partition};
 use crate::dial::Address;
 use crate::poller::Poller;
 use crate::tuning::{KAFKA_HEDGE_DELAY, KAFKA_MAX_BROKERS, KAFKA_MAX_PARTITIONS};
+
+/// By partition.
+pub type Offsets = BTreeMap<i32, i64>;
 
 pub struct Cluster {
     poller: Rc<Poller>,
@@ -104,16 +107,18 @@ impl Cluster {
         self.ask_any(ask).await.or_else(|error| self.leader_after(partition, i32::MIN).ok_or(error))
     }
 
+    /// At the latest leader that has been heard of.
+    pub fn locate(&self, index: i32) -> Result<(Address, Partition<'_>)> {
+        let leader = self.leader_after(index, i32::MIN);
+        let Leader { address, epoch } =
+            leader.with_context(|| format!("{}-{index} has no leader", self.topic))?;
+        Ok((address, Partition { topic: &self.topic, index, leader_epoch: epoch }))
+    }
+
     /// As [`Connection::offsets_at`], with one call to each of those partitions' leaders.
     pub async fn offsets_at(&self, partitions: &[i32], unix_ms: i64) -> Result<Offsets> {
-        let locate = |&index: &i32| {
-            let leader = self.leader_after(index, i32::MIN);
-            let Leader { address, epoch } =
-                leader.with_context(|| format!("{}-{index} has no leader", self.topic))?;
-            Ok((address, Partition { topic: &self.topic, index, leader_epoch: epoch }))
-        };
-        let (mut left, mut offsets) =
-            (partitions.iter().map(locate).collect::<Result<Vec<_>>>()?, Offsets::new());
+        let mut left = partitions.iter().map(|&index| self.locate(index)).collect::<Result<Vec<_>>>()?;
+        let mut offsets = Offsets::new();
         while let Some((address, _)) = left.first().cloned() {
             let led: Vec<_> = left.extract_if(.., |(at, _)| *at == address).map(|(_, it)| it).collect();
             let found = self.connect(&address).await?.offsets_at(&led, unix_ms).await?;

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use model::KafkaTopic;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use super::answers::{self, COMMIT_METADATA, Commit, Fetched, Metadata, Position};
+use super::answers::{self, Commit, Fetched, Metadata, Position};
 use super::codec::{Reader, Writer};
 use super::sasl;
 use crate::access::Credentials;
@@ -147,7 +147,7 @@ impl Connection {
     pub async fn commit(&mut self, topic: &KafkaTopic, offsets: &[(i32, Position)]) -> Result<()> {
         let request = Writer::default().text(&topic.group).i32(NONE).text("");
         let request = request.topic(&topic.name, offsets, |it, (index, at)| {
-            it.i32(*index).i64(at.offset).i32(at.leader_epoch).text(COMMIT_METADATA)
+            it.i32(*index).i64(at.offset).i32(at.leader_epoch).text(&at.metadata())
         });
         self.call(OFFSET_COMMIT, request, answers::commit).await
     }

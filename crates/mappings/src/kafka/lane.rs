@@ -10,13 +10,13 @@ use model::{Answer, InvokeError};
 use serde::Deserialize;
 use serde_json::json;
 
-use super::Topic;
 use super::answers::{Fetched, Position, Throttled};
 use super::codec::Refusal;
 use super::connection::{Connection, EARLIEST, NONE, Partition};
 use super::event::RecordFormat;
 use super::fingerprint::Fingerprint;
 use super::records::{self, Record};
+use super::{Topic, ends};
 use crate::Filters;
 use crate::batch::{self, Pending};
 use crate::poller::Backoff;
@@ -49,6 +49,8 @@ struct Lane {
     last_read: Option<Fingerprint>,
     /// When the present connection last showed that the partition is the log which that is from.
     verified_at: Option<Instant>,
+    /// Once it has had nothing left to run, no lost dispatcher can be running any of its records.
+    has_been_idle: bool,
 }
 
 pub async fn run(topic: Rc<Topic>, partition: i32, committed: Option<Position>) {
@@ -71,11 +73,16 @@ pub async fn run(topic: Rc<Topic>, partition: i32, committed: Option<Position>) 
         filters: poller.spec().filters.clone(),
         failed: None,
         throttled_until: Instant::now(),
-        last_read: None,
+        last_read: committed.and_then(|it| it.last_read),
         verified_at: None,
+        has_been_idle: false,
     };
     let (mut fetch_backoff, mut run_backoff) = (Backoff::default(), Backoff::default());
     while let Some(gathered) = poller.unless_stopped(lane.gather()).await {
+        if !lane.topic.existing.borrow().contains(&partition) {
+            [Part::Read, Part::Run].into_iter().for_each(|part| poller.status.succeeded(part(partition)));
+            break;
+        }
         match gathered {
             Ok(()) => fetch_backoff = Backoff::default(),
             Err(error) => poller.status.broker_failed(Part::Read(partition), &error),
@@ -84,13 +91,24 @@ pub async fn run(topic: Rc<Topic>, partition: i32, committed: Option<Position>) 
             poller.pause(fetch_backoff.next()).await;
             continue;
         }
+        if !lane.has_been_idle && lane.topic.orphans.get() > 0 {
+            poller.unless_stopped(lane.outwait_orphans()).await;
+            continue;
+        }
         let admission = poller.unless_stopped(poller.admit()).await.flatten();
         let Some(admission) = admission.filter(|_| poller.is_running()) else { break };
         if lane.follow_filters() {
             continue;
         }
         let (event, count) = lane.pending.event(&poller.spec().mapping, &before, "}}");
-        match poller.deliver(admission, event, Batch { lane: &mut lane, count }).await {
+        match poller
+            .deliver(
+                admission,
+                event,
+                Batch { lane: &mut lane, count, reports_items: poller.reports_items() },
+            )
+            .await
+        {
             0 => (run_backoff, lane.failed) = (Backoff::default(), None),
             failed => {
                 lane.failed = lane.pending.ids().next().copied();
@@ -146,6 +164,19 @@ impl Lane {
         Ok(())
     }
 
+    /// One of them may have these very records. The lane holds no memory meanwhile.
+    async fn outwait_orphans(&mut self) {
+        self.failed = self.pending.ids().next().copied();
+        self.keep_only(0);
+        let Topic { poller, orphans, .. } = &*self.topic;
+        let wait = async {
+            while orphans.get() > 0 {
+                tokio::time::sleep(MIN_BACKOFF).await;
+            }
+        };
+        poller.status.waiting("a partition waits for the runs from before a dispatcher was lost", wait).await;
+    }
+
     async fn fetch(&mut self, wait: Duration) -> Result<()> {
         let topic = self.topic.clone();
         let (mut leader, leader_epoch) = self.connect().await?;
@@ -171,7 +202,10 @@ impl Lane {
         let topic = self.topic.clone();
         let offset = match self.next {
             Some(next) => self.validate(leader, partition, next).await?,
-            None => oldest(leader, partition).await?,
+            None => match topic.spec.end_at_creation(self.partition) {
+                Some(end) => ends::start(leader, partition, &topic.spec, end).await?,
+                None => oldest(leader, partition).await?,
+            },
         };
         (self.next, self.leader_epoch) = (Some(offset), partition.leader_epoch);
         if !self.is_same_log(leader, partition, offset).await? {
@@ -216,7 +250,14 @@ impl Lane {
         if self.verified_at.is_none() && next > 0 {
             let found =
                 Fingerprint::at(leader, partition, self.last_read.map_or(next - 1, |it| it.offset)).await?;
-            if found.is_some_and(|found| *self.last_read.get_or_insert(found) != found) {
+            let is_replaced = match (found, self.last_read) {
+                (Some(found), _) => *self.last_read.get_or_insert(found) != found,
+                (None, Some(read)) => {
+                    ends::is_before(leader, partition, read.offset.saturating_add(1)).await?
+                }
+                (None, None) => false,
+            };
+            if is_replaced {
                 return Ok(false);
             }
         }
@@ -308,10 +349,12 @@ impl Lane {
     fn note(&mut self) {
         let Some(next) = self.next else { return };
         let offset = self.pending.ids().next().map_or(next, |first| next.min(*first));
-        self.topic
-            .note(self.partition, |it| it.done = Some(Position { offset, leader_epoch: self.leader_epoch }));
+        self.topic.note(self.partition, |it| {
+            it.done = Some(Position { offset, leader_epoch: self.leader_epoch, last_read: self.last_read })
+        });
         // A record that failed may since have been filtered out, have expired, or have run elsewhere.
         let is_idle = self.pending.is_empty() && self.leader.is_some() && offset >= self.end;
+        self.has_been_idle |= is_idle && self.throttled_until <= Instant::now();
         if self.failed.take_if(|failed| *failed != offset).is_some() || is_idle {
             self.topic.poller.status.succeeded(Part::Run(self.partition));
         }
@@ -326,6 +369,7 @@ async fn oldest(leader: &mut Connection, partition: Partition<'_>) -> Result<i64
 struct Batch<'a> {
     lane: &'a mut Lane,
     count: usize,
+    reports_items: bool,
 }
 
 /// How a handler names a record that failed.
@@ -351,7 +395,7 @@ impl Delivery for Batch<'_> {
         let offsets: Vec<_> = lane.pending.ids().take(self.count).copied().collect();
         let place =
             |item: Item| offsets.binary_search(&item.offset).ok().filter(|_| item.partition == lane.name);
-        let failures = batch::failures(&answer.outcome, poller.spec().mapping.reports_item_failures, place);
+        let failures = batch::failures(&answer.outcome, self.reports_items || poller.reports_items(), place);
         let succeeded =
             failures.as_ref().map_or(0, |places| places.iter().copied().min().unwrap_or(self.count));
         let error = failures.as_ref().err().map_or(batch::SOME_FAILED, String::as_str);

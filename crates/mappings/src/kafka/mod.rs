@@ -7,38 +7,44 @@ pub mod answers;
 mod cluster;
 pub mod codec;
 mod connection;
+pub mod ends;
 pub mod event;
 mod fingerprint;
 mod lane;
 pub mod records;
 mod sasl;
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Instant;
 
 use answers::{Commit, Position};
 use anyhow::Result;
-use cluster::{Cluster, partitions_of};
-use codec::Refusal;
+use cluster::{Cluster, Offsets, partitions_of};
 use connection::{Connection, LATEST, NONE};
-use model::{KafkaTopic, Offsets, StartingPosition};
+use model::{KafkaTopic, StartingPosition};
 use tokio::time::sleep;
 
 use crate::lanes::LanePermit;
+use crate::orphans;
 use crate::poller::{Backoff, Poller};
 use crate::status::Part;
-use crate::tuning::{KAFKA_COMMIT_INTERVAL, REFRESH_INTERVAL};
+use crate::tuning::{KAFKA_COMMIT_INTERVAL, MAX_ORPHAN_AGE, REFRESH_INTERVAL};
 
 /// What a topic's lanes share.
 struct Topic {
     poller: Rc<Poller>,
     spec: KafkaTopic,
     cluster: Cluster,
-    /// For partitions that have no committed offset. One that is not among these starts from its oldest record.
+    /// For partitions that have no committed offset. One that is not among these starts from its stored end, or else
+    /// from its oldest record.
     starts: OnceCell<Offsets>,
     partitions: RefCell<BTreeMap<i32, Progress>>,
+    /// The partitions that it had when last asked. One that is made anew may have fewer.
+    existing: RefCell<Vec<i32>>,
+    /// How many runs a lost dispatcher may have left behind.
+    orphans: Cell<u32>,
 }
 
 /// Offsets in one partition.
@@ -56,12 +62,15 @@ struct Progress {
 }
 
 pub async fn poll(poller: Rc<Poller>, spec: KafkaTopic) {
+    let takeover = orphans::takeover_within(&poller, MAX_ORPHAN_AGE);
     let topic = Rc::new(Topic {
         poller: poller.clone(),
         cluster: Cluster::new(poller.clone(), &spec),
-        starts: spec.ends_at_creation.clone().map_or_else(OnceCell::new, OnceCell::from),
+        starts: OnceCell::new(),
         spec,
         partitions: RefCell::default(),
+        existing: RefCell::default(),
+        orphans: Cell::new(takeover.is_some().into()),
     });
     let coordinate = async {
         let mut backoff = Backoff::default();
@@ -74,17 +83,8 @@ pub async fn poll(poller: Rc<Poller>, spec: KafkaTopic) {
             sleep(backoff.next()).await;
         }
     };
-    tokio::join!(coordinate, poller.unless_stopped(topic.watch()));
-}
-
-/// Where each partition ends now. A topic that does not exist yet has none.
-pub async fn ends(poller: Rc<Poller>, spec: KafkaTopic) -> Result<Offsets> {
-    let cluster = Cluster::new(poller, &spec);
-    let partitions = async |broker: &mut Connection| match cluster.metadata(broker).await {
-        Err(error) if error.downcast_ref() == Some(&Refusal::UNKNOWN_TOPIC) => Ok(Vec::new()),
-        metadata => partitions_of(&metadata?),
-    };
-    cluster.offsets_at(&cluster.ask_any(partitions).await?, LATEST).await
+    let follow_orphans = orphans::follow(&poller, takeover.unwrap_or_else(Instant::now), &topic.orphans);
+    tokio::join!(coordinate, poller.unless_stopped(topic.watch()), poller.unless_stopped(follow_orphans));
 }
 
 impl Topic {
@@ -104,6 +104,7 @@ impl Topic {
                         .values_mut()
                         .for_each(|progress| progress.must_recommit = true);
                     all = partitions_of(&self.cluster.metadata(&mut coordinator).await?)?;
+                    self.existing.replace(all.clone());
                     refresh_at = Instant::now() + REFRESH_INTERVAL;
                 }
                 self.start_lanes(&mut coordinator, &all).await?;
@@ -146,6 +147,9 @@ impl Topic {
 
     /// For the partitions that have none, in this poller or in one that is finishing its runs.
     async fn start_lanes(self: &Rc<Self>, coordinator: &mut Connection, all: &[i32]) -> Result<()> {
+        if self.poller.is_running() {
+            self.partitions.borrow_mut().retain(|_, it| it.has_lane);
+        }
         let new = all.iter().filter(|index| !self.partitions.borrow().contains_key(index));
         let new: Vec<_> =
             new.filter_map(|&index| Some((index, self.poller.try_take_lane(index, 1)?))).collect();
@@ -157,7 +161,13 @@ impl Topic {
             _ = self.starts.set(self.find_starts(all, &offsets).await?);
         }
         for (index, permit) in new {
-            let start = || Some(Position { offset: *self.starts.get()?.get(&index)?, leader_epoch: NONE });
+            let start = || {
+                Some(Position {
+                    offset: *self.starts.get()?.get(&index)?,
+                    leader_epoch: NONE,
+                    last_read: None,
+                })
+            };
             let committed = offsets.get(&index).map(|it| it.position);
             let (done, permit) = (committed.or_else(start), Some(permit));
             let progress = Progress {
@@ -178,12 +188,12 @@ impl Topic {
         Ok(())
     }
 
-    /// A `LATEST` mapping comes here if its topic's ends were not stored with it. All that it finds is committed in one call, so
-    /// a partition that lacks an offset beside others that have one of ours was added later.
+    /// A `LATEST` mapping from before cluster version 11 has no stored ends. All that it finds is committed in one call, so a
+    /// partition that lacks an offset beside others that have one was added later.
     async fn find_starts(&self, all: &[i32], committed: &BTreeMap<i32, Commit>) -> Result<Offsets> {
-        let has_begun = committed.values().any(|it| it.is_ours || !self.spec.marks_commits);
+        let goes_by_time = committed.is_empty() && self.spec.ends_at_creation.is_none();
         let unix_ms = match self.spec.start {
-            StartingPosition::Latest(unix_ms) if !has_begun => unix_ms,
+            StartingPosition::Latest(unix_ms) if goes_by_time => unix_ms,
             StartingPosition::AtTimestamp(unix_ms) => unix_ms,
             StartingPosition::Latest(_) | StartingPosition::TrimHorizon => return Ok(Offsets::new()),
         };
@@ -197,7 +207,8 @@ impl Topic {
 
     async fn commit(&self, coordinator: &mut Connection) -> Result<()> {
         let uncommitted = |(index, it): (&i32, &Progress)| {
-            Some((*index, it.done.filter(|_| it.must_recommit || it.done != it.committed)?))
+            let is_due = it.must_recommit || it.done != it.committed;
+            Some((*index, it.done.filter(|_| is_due && self.existing.borrow().contains(index))?))
         };
         let noted: Vec<_> = self.partitions.borrow().iter().filter_map(uncommitted).collect();
         let mut offsets = noted.clone();

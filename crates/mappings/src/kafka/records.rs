@@ -81,6 +81,17 @@ pub fn read(
     Ok(())
 }
 
+/// If the first batch is a transaction's marker at that offset, when it was written.
+pub fn marker_time(fetched: &Fetched, offset: i64) -> Option<i64> {
+    let read = |mut batches: Reader| -> Result<_> {
+        let (base, mut batch) = (batches.i64()?, Reader(batches.bytes()?));
+        let (_leader_epoch, _format, _checksum) = (batch.i32()?, batch.i8()?, batch.i32()?);
+        let (attributes, _last, _first_time, time) = (batch.i16()?, batch.i32()?, batch.i64()?, batch.i64()?);
+        Ok((base == offset && attributes & CONTROL != 0).then_some(time))
+    };
+    read(Reader(fetched.batches)).ok()?
+}
+
 fn record(mut fields: Reader<'_>, base: i64, first_time: i64) -> Result<Record<'_>> {
     let (_attributes, time, offset) = (fields.i8()?, fields.varint()?, fields.varint()?);
     let (key, value, headers) = (fields.varint_bytes()?, fields.varint_bytes()?, fields.varint()?);

@@ -221,7 +221,10 @@ impl Lane {
                 break;
             }
             let (event, count) = self.pending.event(&poller.spec().mapping, r#"{"Records":"#, "}");
-            if let Err(error) = poller.deliver(admission, event, Batch { lane: self, count }).await {
+            if let Err(error) = poller
+                .deliver(admission, event, Batch { lane: self, count, reports_items: poller.reports_items() })
+                .await
+            {
                 poller.status.not_run(0, error);
                 let is_throttled = matches!(error, InvokeError::FunctionAtLimit | InvokeError::TenantAtLimit);
                 if !is_throttled
@@ -239,7 +242,7 @@ impl Lane {
 
     async fn keep_hidden<T>(&mut self, wait: impl Future<Output = T>) -> T {
         let time = self.hold();
-        extending(&mut Batch { lane: self, count: 0 }, time, wait).await
+        extending(&mut Batch { lane: self, count: 0, reports_items: false }, time, wait).await
     }
 
     fn time_hidden(&self) -> Duration {
@@ -351,6 +354,7 @@ fn handles<'a>(receipts: impl IntoIterator<Item = &'a Receipt>) -> Vec<String> {
 struct Batch<'a> {
     lane: &'a mut Lane,
     count: usize,
+    reports_items: bool,
 }
 
 impl Delivery for Batch<'_> {
@@ -370,7 +374,7 @@ impl Delivery for Batch<'_> {
         let ran = lane.pending.take(self.count);
         let places: HashMap<_, _> =
             ran.iter().enumerate().map(|(place, it)| (it.id.as_str(), place)).collect();
-        let reports_items = poller.spec().mapping.reports_item_failures;
+        let reports_items = self.reports_items || poller.reports_items();
         let failures =
             batch::failures(&answer.outcome, reports_items, |id: String| places.get(&*id).copied());
         let failed_ids: Option<HashSet<_>> =

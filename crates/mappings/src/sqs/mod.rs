@@ -4,12 +4,11 @@
 
 pub mod client;
 mod lane;
-mod orphans;
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 pub use client::endpoint;
@@ -19,10 +18,12 @@ use model::SqsQueue;
 use serde::Deserialize;
 use serde_json::json;
 
+use crate::orphans;
 use crate::poller::{Backoff, Poller};
 use crate::status::Part;
 use crate::tuning::{
     REFRESH_INTERVAL, REVIEW_INTERVAL, SQS_DEFAULT_CONCURRENCY, SQS_RECEIVERS, SQS_SLOW_TRANSFER,
+    TAKEOVER_TIME,
 };
 
 /// SQS's own limit.
@@ -57,14 +58,17 @@ struct Described {
 }
 
 pub async fn poll(poller: Rc<Poller>, name: SqsQueue) {
-    let (mut backoff, orphans) = (Backoff::default(), Rc::new(Cell::new(orphans::assumed(&poller))));
+    let assumed = orphans::takeover_within(&poller, TAKEOVER_TIME).and(poller.spec().mapping.max_concurrency);
+    let (mut backoff, orphans) = (Backoff::default(), Rc::new(Cell::new(assumed.unwrap_or(0))));
     let poll = async {
         while let Err(error) = open_and_watch(&poller, &name, &orphans).await {
             poller.status.broker_failed(Part::Broker, &error);
             tokio::time::sleep(backoff.next()).await;
         }
     };
-    poller.unless_stopped(async { tokio::join!(poll, orphans::follow(&poller, &orphans)) }).await;
+    poller
+        .unless_stopped(async { tokio::join!(poll, orphans::follow(&poller, Instant::now(), &orphans)) })
+        .await;
 }
 
 /// Fails only before the first lane has started.

@@ -1,27 +1,26 @@
-//! The runs that a lost dispatcher has left behind count against a queue's `MaximumConcurrency` until they end.
+//! The runs that a lost dispatcher has left behind count against a queue's `MaximumConcurrency` until they end, and a
+//! topic's partitions wait for them.
 //!
 //! The owner knows a function's runs, but not whose they are. So all that began before the takeover are taken for orphans.
 
 use std::cell::Cell;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tokio::time::sleep;
 
 use crate::poller::Poller;
 use crate::status::Part;
 use crate::supervisor::lock;
-use crate::tuning::{LONG_WAIT, ORPHAN_CHECK_INTERVAL, ORPHANS_COUNT_FROM, TAKEOVER_TIME};
+use crate::tuning::{LONG_WAIT, ORPHAN_CHECK_INTERVAL, ORPHANS_COUNT_FROM};
 
-/// How many a new poller must assume, before the owner has answered.
-pub fn assumed(poller: &Poller) -> u32 {
-    let is_takeover = lock(&poller.links.shared.orphaned_at).is_some_and(|at| at.elapsed() < TAKEOVER_TIME);
-    let must_count = is_takeover && wire::cluster_version() >= ORPHANS_COUNT_FROM;
-    poller.spec().mapping.max_concurrency.filter(|_| must_count).unwrap_or(0)
+/// When the shard was taken over from a dispatcher that had been lost, if that was this recently.
+pub fn takeover_within(poller: &Poller, time: Duration) -> Option<Instant> {
+    let takeover = *lock(&poller.links.shared.orphaned_at);
+    takeover.filter(|at| at.elapsed() < time && wire::cluster_version() >= ORPHANS_COUNT_FROM)
 }
 
-/// Keeps `orphans` up to date, until it is 0.
-pub async fn follow(poller: &Poller, orphans: &Cell<u32>) {
-    let began = Instant::now();
+/// Keeps `orphans` at the number of runs from before `began`, until it is 0.
+pub async fn follow(poller: &Poller, began: Instant, orphans: &Cell<u32>) {
     while orphans.get() > 0 {
         let spec = poller.spec();
         if let Ok(home) = poller.home()
