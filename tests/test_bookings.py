@@ -225,7 +225,24 @@ def test_neither_recurring_actions_nor_provisioning_beside_them_take_booked_seat
         )
 
 
-@pytest.mark.xfail(reason="journal/bugs/booking_ignores_memory.md")
+def test_recurring_bookings_share_seats_only_if_they_take_turns_for_ever(own_cluster):
+    cluster = own_cluster("--workers", 2, "--partitions", 1, "--seats", 10)
+    shop, other = registered(cluster.new_tenant()), registered(cluster.new_tenant())
+    book(other, "down", "cron(20 * * * ? 2096-2199)", 0)
+    book(other, "up", "cron(10 * * * ? 2096-2199)", 14)
+    book(other, "again", "cron(25 * * * ? 2096-2199)", 0)
+    book(shop, "down", "cron(50 * * * ? 2097-2199)", 0)
+
+    with refused(400, "ValidationException", "the cluster has room for"):
+        book(shop, "up", "cron(15 * * * ? 2097-2199)", 14)
+
+    book(shop, "down", "cron(50 * * * ? 2096-2199)", 0)
+    book(shop, "up", "cron(30 * * * ? 2096-2199)", 14)
+    with refused(400, "ValidationException", "the cluster has room for"):
+        book(shop, "down", "cron(50 * * * ? 2096)", 0)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/booking_ignores_memory.md")
 def test_a_booking_must_fit_the_workers_memory(own_cluster):
     cluster = own_cluster("--workers", 1, "--partitions", 1, "--set", "worker_memory_mb=256")
 

@@ -15,4 +15,4 @@ those that don't recur. Every change of provisioned concurrency makes the foreca
 `a_frequent_action_hides_no_later_one` in `crates/schedules`.
 
 **Cost:** A far-off booking that would fall between a recurring one's peaks is refused until it is within that one's forecast. Two
-recurring bookings are compared only as far as they are forecast, or those that take turns would be refused.
+recurring bookings were [at first](recurring_bookings_collide_beyond_their_forecasts.md) compared only as far as they are forecast.

@@ -6,6 +6,7 @@ use jiff::civil::DateTime;
 use jiff::tz::{TimeZone, TimeZoneDatabase};
 use model::Timer;
 
+use crate::Cycle;
 use crate::cron::Cron;
 use crate::tuning::MAX_EXPRESSION_BYTES;
 
@@ -71,6 +72,21 @@ impl Calendar {
 
     pub fn is_one_time(&self) -> bool {
         matches!(self.pattern, Pattern::At(_))
+    }
+
+    /// Whether release 0.3.0 would miss its ticks.
+    pub fn is_new_syntax(&self) -> bool {
+        matches!(&self.pattern, Pattern::Cron(cron) if cron.is_new_syntax)
+    }
+
+    /// From one of its ticks on. `None` if it ends, goes by months, or loses a tick to daylight saving.
+    pub fn cycle(&self, from_unix_ms: u64) -> Option<Cycle> {
+        match &self.pattern {
+            _ if self.last != u64::MAX => None,
+            Pattern::At(_) => None,
+            Pattern::Rate { period, .. } => Some(Cycle { from_unix_ms, period_ms: *period, zone: None }),
+            Pattern::Cron(cron) => cron.cycle(from_unix_ms),
+        }
     }
 
     /// The time that the expression names, for a tick that is due at `due`.

@@ -5,11 +5,11 @@ use std::ops::RangeInclusive;
 
 use croner::Weekday;
 use croner::parser::{CronParser, Seconds, Year};
-use jiff::Timestamp;
 use jiff::civil::Date;
 use jiff::tz::{AmbiguousOffset, TimeZone};
+use jiff::{SignedDuration, Timestamp};
 
-use crate::TimingError;
+use crate::{Cycle, TimingError};
 
 /// EventBridge's. An expression may name others, and is not due in them.
 const YEARS: RangeInclusive<i16> = 1970..=2199;
@@ -26,6 +26,10 @@ pub struct Cron {
     hours: Vec<i8>,
     minutes: Vec<i8>,
     zone: TimeZone,
+    /// Whether `croner` alone, which release 0.3.0 has, would refuse it or read other years.
+    pub is_new_syntax: bool,
+    /// Whether every week from its first on has the same times.
+    is_weekly: bool,
 }
 
 impl Cron {
@@ -47,11 +51,24 @@ impl Cron {
         let (month, weekday) = (unwrap(month, 1..=12, &MONTHS), unwrap(weekday, 1..=7, &WEEKDAYS));
         let parser = CronParser::builder().seconds(Seconds::Required).year(Year::Required);
         let parser = parser.alternative_weekdays(true).sloppy_ranges(true).build();
-        let pattern = format!("0 {minute} {hour} {day} {month} {weekday} {}", YEARS.start());
-        let fields = parser.parse(&pattern).map_err(|error| TimingError::Cron(error.to_string()))?;
+        let in_year = |year: &str| parser.parse(&format!("0 {minute} {hour} {day} {month} {weekday} {year}"));
+        let fields =
+            in_year(&YEARS.start().to_string()).map_err(|error| TimingError::Cron(error.to_string()))?;
+        let years =
+            parse_years(year).ok_or_else(|| TimingError::Cron(format!("{year} is not a list of years")))?;
+        let has_our_years = |it: croner::Cron| {
+            YEARS
+                .filter(|year| it.pattern.year_match((*year).into()).is_ok_and(|it| it))
+                .eq(years.iter().copied())
+        };
         Ok(Self {
-            years: parse_years(year)
-                .ok_or_else(|| TimingError::Cron(format!("{year} is not a list of years")))?,
+            is_new_syntax: days_before_last.is_some()
+                || (year != "*" && !in_year(year).is_ok_and(has_our_years)),
+            is_weekly: days_before_last.is_none()
+                && matches!((&*day, &*month), ("*" | "?", "*"))
+                && !weekday.contains(['#', 'L', 'l'])
+                && years.first().is_some_and(|first| (*first..=*YEARS.end()).eq(years.iter().copied())),
+            years,
             hours: (0..24).filter(|it| fields.pattern.hour_match(*it as u32).is_ok_and(|it| it)).collect(),
             minutes: (0..60)
                 .filter(|it| fields.pattern.minute_match(*it as u32).is_ok_and(|it| it))
@@ -80,6 +97,32 @@ impl Cron {
                 .as_millisecond()
                 .try_into()
                 .ok()
+        })
+    }
+
+    /// See [`Calendar::cycle`](crate::Calendar::cycle).
+    pub fn cycle(&self, from_unix_ms: u64) -> Option<Cycle> {
+        const HOUR_MS: u64 = 3_600_000;
+        let from = Timestamp::from_millisecond(from_unix_ms as i64).ok().filter(|_| self.is_weekly)?;
+        let changes = Vec::from_iter(self.zone.following(from).take(2).map(|it| it.timestamp()));
+        let skips_a_tick = |change: &Timestamp| {
+            let [before, after] =
+                [*change - SignedDuration::from_secs(1), *change].map(|it| self.zone.to_offset(it));
+            before < after
+                && self.hours.len() < 24
+                && self.hours.contains(&before.to_datetime(*change).hour())
+        };
+        let week = Vec::from_iter(self.dates_from(self.zone.to_datetime(from).date()).take(8));
+        let hours = match (*week.last()? - week[0]).get_days() {
+            7 if self.hours.len() == 24 => 1,
+            7 => 24,
+            _ => 7 * 24,
+        };
+        let zone = (!changes.is_empty()).then(|| self.zone.clone());
+        (!changes.iter().any(skips_a_tick)).then_some(Cycle {
+            from_unix_ms,
+            period_ms: hours * HOUR_MS,
+            zone,
         })
     }
 

@@ -1,9 +1,9 @@
 //! What a booking's scheduled actions do to provisioned concurrency.
 
-use model::{Booking, ScheduledAction};
+use model::{Booking, ScheduledAction, Timing};
 
-use crate::Calendar;
-use crate::tuning::FORECAST_STEPS;
+use crate::tuning::{FORECAST_STEPS, MAX_ACTIONS_IN_CYCLE};
+use crate::{Calendar, Cycle};
 
 /// Takes one action, and returns what `provisioned` becomes.
 pub fn take_action(booking: &mut Booking, action: &ScheduledAction, provisioned: u32) -> u32 {
@@ -52,6 +52,41 @@ pub fn forecast(booking: &Booking, mut provisioned: u32) -> Vec<(u64, u32)> {
     (0..).map_while(step).collect()
 }
 
+/// The time from which a forecast lacks steps, if it is cut off.
+pub fn horizon(forecast: &[(u64, u32)]) -> Option<u64> {
+    forecast.get(FORECAST_STEPS).map(|(time, _)| *time)
+}
+
+/// A booking's forecast, in which its highest recurring level may come again at any time from its [`horizon`] on.
+pub fn then_at_peak(booking: &Booking) -> Vec<(u64, u32)> {
+    let Some(horizon) = horizon(&booking.forecast) else { return booking.forecast.clone() };
+    let (known, later) = booking.forecast.split_at(FORECAST_STEPS);
+    let recurs = |it: &&ScheduledAction| {
+        let Timing { expression, end_unix_ms, .. } = &it.timer.timing;
+        !expression.trim_start().starts_with("at(") && end_unix_ms.is_none_or(|end| end >= horizon)
+    };
+    let recurring = booking.actions.values().filter(recurs).filter_map(|it| it.min);
+    let peak =
+        known[FORECAST_STEPS / 2..].iter().map(|(_, level)| *level).chain(recurring).max().unwrap_or(0);
+    known.iter().copied().chain(later.iter().map(|&(time, level)| (time, level.max(peak)))).collect()
+}
+
+/// That of all its actions, once those that come only once are over.
+pub fn cycle(booking: &Booking) -> Option<Cycle> {
+    let (mut all, mut last_single) = (None::<Cycle>, 0);
+    for (calendar, _) in (booking.actions.len() <= MAX_ACTIONS_IN_CYCLE).then(|| calendars(booking))? {
+        match calendar.next_after(booking.through_unix_ms) {
+            Some(time) if calendar.is_one_time() => last_single = time.max(last_single),
+            Some(time) => {
+                let own = calendar.cycle(time)?;
+                all = Some(own.with(all.as_ref().unwrap_or(&own))?);
+            }
+            None => {}
+        }
+    }
+    all.map(|it| Cycle { from_unix_ms: it.from_unix_ms.max(last_single), ..it })
+}
+
 fn calendars(booking: &Booking) -> Vec<(Calendar, ScheduledAction)> {
     let actions = booking.actions.values().filter(|_| !booking.is_suspended);
     actions.filter_map(|action| Some((Calendar::new(&action.timer).ok()?, action.clone()))).collect()
@@ -59,7 +94,7 @@ fn calendars(booking: &Booking) -> Vec<(Calendar, ScheduledAction)> {
 
 #[cfg(test)]
 mod tests {
-    use model::{Destination, Timer, Timing};
+    use model::{Destination, Timer};
 
     use super::*;
 

@@ -7,6 +7,8 @@ pub const DEFAULT_MAX_AGE_S: u32 = 86_400;
 pub const DEFAULT_RETRIES: u32 = 185;
 /// How many of a booking's coming actions are checked for room, beside the first time of each.
 pub const FORECAST_STEPS: usize = 200;
+/// A booking with more is not searched for a cycle, since its neighbours' calls would pay for that.
+pub const MAX_ACTIONS_IN_CYCLE: usize = 32;
 /// A tenant whose tick has waited for longer gets a checkpoint of its own, so that a takeover repeats no others' ticks.
 pub const MAX_CHECKPOINT_LAG_MS: u64 = 2000;
 pub const MAX_EXPRESSION_BYTES: usize = 256;

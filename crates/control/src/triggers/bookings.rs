@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use model::{Account, Booking, Destination, Provisioned, Qualifier, VersionNumber};
-use schedules::scaling::{catch_up, forecast};
+use schedules::scaling::{catch_up, forecast, horizon};
 
 use super::invalid;
 use super::room::check_room;
@@ -48,10 +48,8 @@ pub fn edit(
     if booking.actions.len() > MAX_ACTIONS {
         return Err(invalid(format!("An alias may have {MAX_ACTIONS} scheduled actions.")));
     }
-    let old = account
-        .resource::<Booking>(&name(&booking.function))
-        .map(|old| old.forecast.clone())
-        .unwrap_or_default();
+    let stored = account.resource::<Booking>(&name(&booking.function));
+    let old = stored.map(|old| old.forecast.clone()).unwrap_or_default();
     booking.forecast = forecast(&booking, wanted);
     // Whatever books no more than before is allowed, so that a tenant can always back out.
     let level_before =
@@ -59,8 +57,15 @@ pub fn edit(
     let steps: Vec<_> = [(now, wanted)].into_iter().chain(booking.forecast.iter().copied()).collect();
     let level_now =
         |time| steps.iter().rfind(|(since, _)| *since <= time).map_or(wanted, |(_, level)| *level);
-    if steps.iter().chain(&old).any(|&(time, _)| level_now(time) > level_before(time)) {
-        check_room(&caller.control, account, &booking.function, &steps).map_err(invalid)?;
+    // A forecast that is cut off does not show all that new times do.
+    let has_new_times = horizon(&booking.forecast).is_some()
+        && booking.actions.iter().any(|(name, it)| {
+            stored
+                .and_then(|old| old.actions.get(name))
+                .map_or(it.min > Some(0), |old| old.timer != it.timer || old.min < it.min || old.max < it.max)
+        });
+    if has_new_times || steps.iter().chain(&old).any(|&(time, _)| level_now(time) > level_before(time)) {
+        check_room(&caller.control, account, &booking, (now, wanted)).map_err(invalid)?;
     }
     store(account, booking, wanted, now);
     if account.resources::<Booking>().count() > MAX_BOOKINGS {

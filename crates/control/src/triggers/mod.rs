@@ -3,6 +3,7 @@
 pub mod autoscaling;
 mod bookings;
 pub mod declared;
+mod demand;
 mod groups;
 pub mod mappings;
 mod overview;
@@ -30,6 +31,9 @@ use crate::caller::Caller;
 use crate::error::{Error, Result};
 use crate::request::in_range;
 use crate::{Control, Routes};
+
+/// Until this cluster version, a dispatcher of release 0.3.0 may have to read a schedule or a filter.
+const NEW_SYNTAX_FROM: model::ProtocolVersion = model::ProtocolVersion(11);
 
 const PAGE: usize = 100;
 

@@ -122,8 +122,7 @@ fn describe_booking(
     (summary.last_run_unix_ms, summary.next_run_unix_ms) =
         (booking.last_run_unix_ms, next.map(|(time, _)| *time));
     let booked = bookings::booked(account, booking);
-    let steps = [&[(now, booked)][..], &booking.forecast].concat();
-    let shortage = room::check_room(&caller.control, account, &booking.function, &steps).err();
+    let shortage = room::check_room(&caller.control, account, booking, (now, booked)).err();
     let state = match next {
         _ if booking.is_suspended => "disabled",
         _ if shortage.is_some() || provisioned < booked => "failing",

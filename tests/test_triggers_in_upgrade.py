@@ -1,0 +1,68 @@
+"""Triggers that are made in a cluster of release 0.3.0, which this release runs, before its upgrade is finished."""
+
+import time
+
+import pytest
+import test_mappings
+from confluent_kafka.admin import NewPartitions
+from harness import ROOT, Cluster, eventually, exclusively, refused, run
+from harness.events import arn
+from harness.triggers import schedule
+from test_bookings import book, registered
+from test_mapping_losses import filters
+from test_mappings import connect, numbers
+
+pytestmark = pytest.mark.xdist_group("triggers-in-upgrade")
+
+brokers, tenant = test_mappings.brokers, test_mappings.tenant
+
+
+@pytest.fixture(scope="module")
+def cluster(brokers):
+    """Its ports are fixed, and the brokers' network is its own. `up` would finish the upgrade."""
+    with exclusively("triggers-in-upgrade") as folder:
+        folder.mkdir()
+        run("tar", "-xf", ROOT / "tests/folders/4340c6d8.tar.xz", "-C", folder)
+        cluster = Cluster(folder)
+        cluster.cli("machine", "start")
+        cluster.until_serving()
+        assert cluster.status()["cluster_version"] == 10
+        yield cluster
+        cluster.discard()
+
+
+def test_an_expression_that_the_older_release_would_never_run_is_refused(tenant):
+    scheduler, mail, scaling = tenant.connect("scheduler"), arn(tenant, "mail"), registered(tenant)
+
+    for expression in "cron(0 9 L-22 * ? *)", "cron(0 9 1 * ? 2097-9999)":
+        with refused(400, "ValidationException", "finishes the cluster's upgrade"):
+            scheduler.create_schedule(**schedule("new", expression, mail))
+        with refused(400, "ValidationException", "finishes the cluster's upgrade"):
+            tenant.connect("events").put_rule(Name="new", ScheduleExpression=expression)
+        with refused(400, "ValidationException", "finishes the cluster's upgrade"):
+            book(scaling, "new", expression, 1)
+    scheduler.create_schedule(**schedule("old", "cron(0 9 L * ? 2096-2199)", mail))
+
+
+def test_so_is_a_filter_by_which_it_would_drop_every_message(tenant, brokers):
+    queue = brokers.queue()
+
+    with refused(400, "InvalidParameterValueException", "finishes the cluster's upgrade"):
+        connect(tenant, queue.source, **filters({"order.state": ["paid"]}))
+    connect(tenant, queue.source, **filters({"order": {"state": ["paid.in.full"]}}))
+
+
+def test_a_latest_mapping_with_no_stored_ends_reads_all_of_a_later_partition(tenant, brokers):
+    topic, a_minute_ago = brokers.topic(partitions=1), int((time.time() - 60) * 1000)
+    topic.send([{"n": -1}], timestamp=a_minute_ago)
+    uuid = connect(tenant, topic.source, StartingPosition="LATEST")
+    eventually(topic.is_drained)
+    tenant.client.update_event_source_mapping(UUID=uuid, Enabled=False)
+    admin = topic.admin()
+    admin.create_partitions([NewPartitions(topic.name, 2)])[topic.name].result()
+    eventually(lambda: len(admin.list_topics(topic.name).topics[topic.name].partitions) == 2)
+
+    topic.send([{"n": 0, "lane": 1}], timestamp=a_minute_ago)
+    tenant.client.update_event_source_mapping(UUID=uuid, Enabled=True)
+
+    eventually(lambda: numbers(tenant) == [0])
