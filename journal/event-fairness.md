@@ -92,7 +92,7 @@ A quota for each tenant is not enough when a few quotas add up to the whole reso
 
 ## What is still open
 
-- Rate limits are kept by each front-end and each worker. A tenant that uses many gets the sum.
+- Rate limits were kept by each front-end and each worker, so a tenant that used many got the sum. Events [now have one](bugs/event_rate_is_kept_by_each_frontend.md).
 - After a takeover, events that were already queued wait until the shard's history has been read, a neighbour's backlog included.
 - Responses that reach a dispatcher at the same moment are bounded only by the tenant's concurrency.
 

@@ -2,6 +2,8 @@
 
 import json
 import signal
+import time
+from contextlib import suppress
 
 import pytest
 import urllib3
@@ -48,6 +50,28 @@ def test_a_tenant_that_sends_too_fast_is_throttled_and_its_neighbour_is_not(own_
     assert {error["Code"] for error in errors} == {"TooManyRequestsException"}
     assert "slow down" in errors[0]["Message"]
     eventually(lambda: len(runs(neighbour)) == len(errors) and len(runs(loud)) == 20 - len(errors))
+
+
+def test_a_tenant_has_one_rate_however_many_front_ends_it_uses(own_cluster):
+    cluster = own_cluster(
+        "--frontends", 4, "--workers", 1, "--partitions", 1, "--set", "event_write_mb_per_s=1"
+    )
+    deploy(tenant := cluster.new_tenant())
+    sends_and_runs(tenant)
+    clients, quarter_mb = [tenant.connect(frontend=it) for it in range(4)], f'{{"pad": "{"x" * (1 << 18)}"}}'
+
+    def send_three_mb(index):
+        for _ in range(12):
+            eventually(lambda: is_accepted(clients[index]))
+
+    def is_accepted(client):
+        with suppress(client.exceptions.TooManyRequestsException):
+            return client.invoke(FunctionName="mail", InvocationType="Event", Payload=quarter_mb)
+
+    began = time.monotonic()
+    at_once(4, send_three_mb)
+
+    assert time.monotonic() - began > 5, "of 12 MiB, each front-end may let a burst of one through unheard"
 
 
 def test_tenants_within_their_quotas_cannot_fill_a_shard_together(own_cluster):

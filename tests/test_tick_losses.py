@@ -3,13 +3,14 @@
 import json
 import threading
 import time
+from collections import Counter
 
 import pytest
 from harness import Caller, at_once, eventually, refused
 from harness.clocks import restart_with_clock
 from harness.events import arn, deploy, runs, send
 from harness.relay import relay
-from harness.triggers import at, schedule, triggers
+from harness.triggers import DispatcherFaults, at, schedule, tenant_of_each_dispatcher, triggers
 from test_backup import KEYS, SMALL, back_up_and_stop, follow, restoring
 from test_bookings import TARGET, book, registered
 
@@ -189,3 +190,28 @@ def test_no_trigger_runs_a_tenant_whose_restore_was_cut_short(own_cluster, tmp_p
     assert not (ticks and is_cut_short)
     new.cli(*arguments, check=is_cut_short)
     eventually(lambda: new.metric("dispatcher", "lanternfish_ticks_total"))
+
+
+def test_a_tick_whose_dispatcher_is_killed_during_its_write_is_not_queued_again(own_cluster):
+    cluster, padding = own_cluster("--workers", 1, "--partitions", 1), 200_000
+    tenant, faults = tenant_of_each_dispatcher(cluster)[0], DispatcherFaults(cluster)
+    deploy(tenant)
+    sent, is_over = Counter(), threading.Event()
+
+    def count_the_write(connection, data):
+        if connection in sent or len(data) > 8000:
+            sent[connection] += len(data)
+
+    relay(cluster, faults.NAME, "nats", count_the_write, lambda *_: sent and is_over.wait())
+    faults.until_working()
+
+    create(
+        tenant, "written", at(time.time()), {"Input": json.dumps({"name": "written", "pad": "x" * padding})}
+    )
+    eventually(lambda: sum(size > padding for size in list(sent.values())) == 3)
+    with faults.killed():
+        is_over.set()
+        eventually(lambda: names(tenant))
+        create(tenant, "later", at(time.time() + 2))
+
+        assert eventually(lambda: "later" in (it := names(tenant)) and it) == ["written", "later"]

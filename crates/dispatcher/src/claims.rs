@@ -74,6 +74,11 @@ impl Claims {
         self.listening_since.is_some_and(|since| now >= since + LISTENING)
     }
 
+    /// No event starts after this, since a dispatcher that does not hear itself may be unable to note a run.
+    pub fn starts_until(&self) -> Option<Instant> {
+        self.live.get(&self.me).map(|(heard, _)| *heard + LONG_RUN)
+    }
+
     pub fn is_standing_by(&self) -> bool {
         self.standby.is_on
     }

@@ -22,6 +22,7 @@ mod schedule;
 mod ticker;
 mod trigger_notes;
 mod tuning;
+mod write_rates;
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -129,7 +130,7 @@ fn follow_claims(
             processor.shared_runs().set_elsewhere(runs.filter(|(tenant, _)| Shard::of(*tenant) == shard));
         }
         match processors.get(&shard) {
-            Some(processor) if holds => processor.hold_until(now + claims::LAPSE),
+            Some(processor) if holds => processor.hold_until(now + claims::LAPSE, claims.starts_until()),
             Some(processor) if follows && processor.is_follower() => processor.keep_open(),
             Some(processor) => processor.work_until(now),
             None => {}
@@ -165,6 +166,10 @@ fn announce(claims: &mut Claims, processors: &BTreeMap<Shard, Rc<ShardProcessor>
         connectivity: connectivity::measure(&services.invoker, services.reaches_etcd.get()),
         standing_by: claims.is_standing_by(),
         whole_replicas: whole.collect(),
+        write_debts: processors
+            .values()
+            .flat_map(|it| it.write_rates.borrow_mut().debts(Instant::now()))
+            .collect(),
         ..finishing(processors)
     };
     if !services.bus.announce(&heartbeat) {

@@ -17,6 +17,7 @@ use crate::ledger::Ledger;
 use crate::schedule::{LaneId, Schedule, Turn};
 use crate::ticker::Ticker;
 use crate::trigger_notes::TriggerNotes;
+use crate::write_rates::WriteRates;
 use crate::{Services, attempt, dead_letters, policy, replica_sync};
 
 /// How much one shard does before it lets the others, and the heartbeats, have the thread.
@@ -34,11 +35,13 @@ pub struct ShardProcessor {
     pub ticker: Ticker,
     pub trigger_notes: TriggerNotes,
     pub pollers: Pollers,
+    pub write_rates: RefCell<WriteRates>,
     schedule: RefCell<Schedule>,
     /// Events that are not in the schedule yet, by when they are due, in Unix milliseconds.
     later: RefCell<BTreeSet<(u64, Slot)>>,
     replicas: RefCell<Vec<Option<Replica>>>,
     works_until: Cell<Instant>,
+    starts_until: Cell<Option<Instant>>,
     /// Set when the shard first becomes ours. Until then this only follows the log, and writes nothing.
     pub taken: SetOnce<()>,
     last_needed: Cell<Instant>,
@@ -58,10 +61,12 @@ impl ShardProcessor {
             ticker: Ticker::default(),
             trigger_notes: TriggerNotes::default(),
             pollers: Pollers::start(services.config.clone(), services.mirror.clone(), runs, is_ours),
+            write_rates: WriteRates::new(services.config.settings.event_write_mb_per_s << 20).into(),
             schedule: RefCell::new(schedule),
             later: RefCell::default(),
             replicas: RefCell::new(vec![None; servers]),
             works_until: Cell::new(Instant::now()),
+            starts_until: Cell::default(),
             taken: SetOnce::new(),
             last_needed: Cell::new(Instant::now()),
             closed: Cell::new(false),
@@ -89,7 +94,8 @@ impl ShardProcessor {
         self.last_needed.set(Instant::now());
     }
 
-    pub fn hold_until(&self, time: Instant) {
+    pub fn hold_until(&self, time: Instant, starts_until: Option<Instant>) {
+        self.starts_until.set(starts_until);
         _ = self.taken.set(());
         self.work_until(time);
     }
@@ -167,7 +173,7 @@ impl ShardProcessor {
             || self.pollers.is_busy()
         {
             let mut wait = IDLE_WAKE;
-            if self.is_working() {
+            if self.is_working() && Some(Instant::now()) < self.starts_until.get() {
                 wait = self.schedule_due().min(self.start_some());
             }
             if self.is_working() || self.schedule.borrow().has_runs() {

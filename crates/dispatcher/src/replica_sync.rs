@@ -175,6 +175,12 @@ impl ReplicaSync<'_> {
     fn enter(&self, entry: Entry, part: Part) {
         let (mut ledger, now) = (self.processor.ledger.borrow_mut(), Instant::now());
         for record in entry.records {
+            if let (Record::Batch(batch, events), Part::News) = (&record, part)
+                && !ledger.has_seen(*batch)
+            {
+                let (mut rates, now_ms) = (self.processor.write_rates.borrow_mut(), self.processor.now_ms());
+                events.iter().for_each(|(.., event)| rates.count(event, now, now_ms));
+            }
             ledger.read(self.server, entry.position, &record, part, now);
             if part == Part::News {
                 self.processor.bodies.remember(record);

@@ -6,11 +6,11 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use event_log::{AcceptError, Shard};
+use event_log::{AcceptError, Shard, Slot};
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use model::{Catalog, Event, TenantId, TriggerStatus};
+use model::{Catalog, Event, RequestId, TenantId, TriggerStatus};
 use schedules::{Offer, Tick, Timetable};
 use tokio::sync::Mutex;
 use tokio::task::{spawn_blocking, yield_now};
@@ -26,6 +26,8 @@ pub struct Ticker {
     timetable: Arc<Mutex<Option<Timetable>>>,
     is_storing: Cell<bool>,
     confirmed_at: RefCell<HashMap<TenantId, Rc<ConfirmedAt>>>,
+    /// The log's latest events when the shard became ours.
+    inherited: RefCell<HashMap<RequestId, Slot>>,
 }
 
 /// When our copy of an account was last known to be current. Its ticks queue at the lock, and so share one question.
@@ -58,6 +60,7 @@ impl Ticker {
                 if is_first && wire::cluster_version() >= TRIGGER_RECORDS_FROM {
                     processor.ledger.borrow_mut().note_ticked(Timetable::first_checkpoint(now), [].into());
                 }
+                self.inherited.replace(processor.ledger.borrow().latest_events());
                 *self.timetable.lock().await = Some(Timetable::new(checkpoint, now));
                 self.tick_while_working(processor, is_first).await;
                 *self.timetable.lock().await = None;
@@ -213,6 +216,13 @@ async fn offer(
     Offer { event, until_unix_ms, retry_until_unix_ms }: Offer,
 ) -> Offered {
     let (queue, now) = (&processor.services.queue, processor.now_ms());
+    if let Some(&slot) = processor.ticker.inherited.borrow().get(&event.id) {
+        let ledger = processor.ledger.borrow();
+        // An event that was written off has reached no revision.
+        if ledger.is_safe(slot) && ledger.has_reached(slot, 0) {
+            return Offered::Queued;
+        }
+    }
     if now > until_unix_ms {
         return Offered::Dropped("the tick was older than its maximum age before it could be queued".into());
     }

@@ -21,3 +21,4 @@ pub use message::{MAX_EVENT_BYTES, MessageSize};
 pub use queue::{AcceptError, EventQueue, Written};
 pub use record::{BatchId, Failure, Progress, Record, Slot, Writer};
 pub use replica::{Entry, Replica, Replicas};
+pub use write_queue::WRITE_BURST;

@@ -10,7 +10,7 @@ use futures::StreamExt;
 use jetstream::StoreClock;
 use jetstream::servers::{Servers, spawn};
 use jetstream::session::Session;
-use model::{Event, NodeConfig, TenantId};
+use model::{Event, NodeConfig, Role, TenantId};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -101,7 +101,9 @@ impl EventQueue {
         };
         let shards: Arc<[_]> = Shard::all().map(intake).collect();
         let clock = StoreClock::follow(&servers);
-        spawn(follow_backlogs(Bus { servers }, shards.clone()));
+        // Ticks and destinations' records must not wait behind the flood that they may follow from.
+        let shares_rates = config.node.role != Role::Dispatcher;
+        spawn(follow_heartbeats(Bus { servers }, shards.clone(), shares_rates));
         Ok(Self { shards, limits: BacklogLimits::new(&config.settings), clock })
     }
 
@@ -206,9 +208,13 @@ fn counter(result: &'static str) -> metrics::Counter {
     metrics::counter!("lanternfish_events_offered_total", "result" => result)
 }
 
-async fn follow_backlogs(bus: Bus, shards: Arc<[Arc<Intake>]>) {
+async fn follow_heartbeats(bus: Bus, shards: Arc<[Arc<Intake>]>, shares_rates: bool) {
     let mut heartbeats = bus.heartbeats();
     while let Some(heartbeat) = heartbeats.next().await {
+        for (tenant, ms) in heartbeat.write_debts.into_iter().filter(|_| shares_rates) {
+            let mut waiting = lock(&shards[Shard::of(tenant).index()].waiting);
+            waiting.raise_debt(tenant, Duration::from_millis(ms.into()), Instant::now().into_std());
+        }
         for (shard, backlogs) in heartbeat.shards {
             if let (Some(intake), Some(backlogs)) = (shards.get(shard.index()), backlogs) {
                 *lock(&intake.backlogs) = Backlogs::reported(backlogs);

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use fairness::{FairQueue, ItemId, TokenBucket};
 use model::TenantId;
 
-const BURST: Duration = Duration::from_secs(1);
+pub const WRITE_BURST: Duration = Duration::from_secs(1);
 /// A tenant may have waiting what its rate limit lets through in this time.
 const MAX_WAIT: Duration = Duration::from_secs(2);
 
@@ -33,14 +33,22 @@ impl<T> WriteQueue<T> {
     /// How long the tenant must wait before it may [`push`](Self::push) an item of this size, or `None` if it
     /// has too much waiting. Whatever is admitted must be [released](Self::release).
     pub fn admit(&mut self, tenant: TenantId, bytes: u64, now: Instant) -> Option<Duration> {
-        let new = || Flow { rate: TokenBucket::new(self.bytes_per_s, BURST, now), bytes: 0 };
-        let flow = self.tenants.entry(tenant).or_insert_with(new);
-        if flow.bytes > self.bytes_per_s * MAX_WAIT.as_secs() {
+        let (max_bytes, flow) = (self.bytes_per_s * MAX_WAIT.as_secs(), self.flow(tenant, now));
+        if flow.bytes > max_bytes {
             return None;
         }
         let wait = flow.rate.reserve(bytes, MAX_WAIT, now)?;
         flow.bytes += bytes;
         Some(wait)
+    }
+
+    /// Takes in how far ahead of its rate the tenant is, counting what other processes have written.
+    pub fn raise_debt(&mut self, tenant: TenantId, debt: Duration, now: Instant) {
+        let (bytes_per_s, flow) = (self.bytes_per_s, self.flow(tenant, now));
+        if debt > flow.rate.debt(now) {
+            flow.rate = TokenBucket::new(bytes_per_s, WRITE_BURST, now);
+            flow.rate.take(((WRITE_BURST + debt).as_secs_f64() * bytes_per_s as f64) as u64, now);
+        }
     }
 
     pub fn push(&mut self, tenant: TenantId, bytes: u64, item: T) -> ItemId {
@@ -60,11 +68,16 @@ impl<T> WriteQueue<T> {
 
     /// Whether the tenant has more waiting than its burst.
     pub fn is_congested(&self, tenant: TenantId) -> bool {
-        self.tenants.get(&tenant).is_some_and(|flow| flow.bytes > self.bytes_per_s * BURST.as_secs())
+        self.tenants.get(&tenant).is_some_and(|flow| flow.bytes > self.bytes_per_s * WRITE_BURST.as_secs())
     }
 
     pub fn is_empty(&self) -> bool {
         self.items.is_empty()
+    }
+
+    fn flow(&mut self, tenant: TenantId, now: Instant) -> &mut Flow {
+        let new = || Flow { rate: TokenBucket::new(self.bytes_per_s, WRITE_BURST, now), bytes: 0 };
+        self.tenants.entry(tenant).or_insert_with(new)
     }
 }
 

@@ -24,6 +24,7 @@ pub use view::View;
 use crate::record_quota::RecordQuota;
 
 const CLEARED_AT_ONCE: usize = 4096;
+const LATEST_EVENTS: usize = 8192;
 
 #[derive(Default)]
 pub struct Ledger {
@@ -33,6 +34,8 @@ pub struct Ledger {
     pub records: RecordQuota,
     retired: Retired,
     ticked: Option<(TickCheckpoint, LaggingTenants)>,
+    /// Finished or not. The last holder may have queued ticks among these that its checkpoint does not tell of.
+    latest: VecDeque<(RequestId, Slot)>,
     /// Notes about a batch that no replica has shown us yet. `None` says that the event has finished.
     early: HashMap<BatchId, Vec<(Slot, Option<Progress>)>>,
     /// By server, while it is connected.
@@ -211,8 +214,12 @@ impl Ledger {
 
     /// Whether the event is known to have come as far as this revision, or to have finished.
     pub fn has_reached(&self, slot: Slot, revision: u32) -> bool {
-        let has_finished = || self.has(slot.batch) || self.retired.contains(slot.batch);
-        self.event(slot).map_or_else(has_finished, |event| event.progress.revision >= revision)
+        self.event(slot)
+            .map_or_else(|| self.has_seen(slot.batch), |event| event.progress.revision >= revision)
+    }
+
+    pub fn has_seen(&self, batch: BatchId) -> bool {
+        self.has(batch) || self.retired.contains(batch)
     }
 
     /// An event that waits for a run, now or later.
@@ -301,6 +308,10 @@ impl Ledger {
         self.ticked.clone()
     }
 
+    pub fn latest_events(&self) -> HashMap<RequestId, Slot> {
+        self.latest.iter().copied().collect()
+    }
+
     /// Returns false, and does nothing, unless it is later than the last.
     pub fn note_ticked(&mut self, checkpoint: TickCheckpoint, lagging: LaggingTenants) -> bool {
         self.advance_ticks(checkpoint, lagging)
@@ -369,6 +380,8 @@ impl Ledger {
 
     fn insert(&mut self, slot: Slot, event: &Event, in_doubt: bool) {
         let Event { id, function_id, accepted_unix_ms, .. } = *event;
+        self.latest.truncate(LATEST_EVENTS - 1);
+        self.latest.push_front((id, slot));
         let is_record = event.hops > 0;
         if is_record {
             self.records.stored(event);
