@@ -6,7 +6,7 @@ from signal import SIGCONT, SIGSTOP
 
 import pytest
 import urllib3
-from harness import Hold, etcd, eventually, zip_of
+from harness import etcd
 
 
 def known_issue(name):
@@ -48,21 +48,3 @@ def test_a_starved_worker_fails_no_invoke(cluster):
             time.sleep(0.01)
 
     assert invokes.result()
-
-
-@known_issue("earlier_alias_move_beats_later_one")
-def test_of_two_alias_moves_that_wait_for_sandboxes_the_later_stands(cluster):
-    tenant, live = cluster.new_tenant(), {"FunctionName": "sample", "Name": "live"}
-    tenant.deploy(Publish=True)
-    for seconds in [24, 25]:
-        slow = zip_of({"index.py": f"import time\ntime.sleep({seconds})"})
-        tenant.client.update_function_code(FunctionName="sample", ZipFile=slow, Publish=True)
-    tenant.client.create_alias(**live, FunctionVersion="1")
-
-    with ThreadPoolExecutor() as pool, Hold() as hold:
-        pool.submit(tenant.invoke, "sample:live", hold.event)
-        eventually(lambda: hold.runs)
-        pool.submit(tenant.client.update_alias, **live, FunctionVersion="2")
-        eventually(lambda: sum(host["resident"] for host in cluster.status()["hosts"]) > 1)
-
-        assert tenant.client.update_alias(**live, FunctionVersion="3")["FunctionVersion"] == "3"

@@ -6,8 +6,14 @@
 
 **Cause:** A move that has waited for sandboxes is refused if the alias changed meanwhile, whichever call began first.
 
-**Fix:** Open, and nothing was built. Ordering the calls by control nodes' clocks could let a move undo a rollback, which is worse. Each move would have to record its beginning in etcd.
+**Fix:** A move that has waited puts the catalog's revision at its beginning into the alias's new revision ID, which is a UUID of version 8. Another move that finds such an ID
+goes on if it began at a higher revision. A move that starts to wait saves the account unchanged, so that the next one does read a higher revision. Any other change, such as a rollback, has a
+random ID, and still wins. No stored format changes, and an older control node answers 409 as before.
 
-**Test:** `test_of_two_alias_moves_that_wait_for_sandboxes_the_later_stands`, expected to fail.
+The later move then gives up its gradual shift, which would have sent traffic back to the version that the earlier one had replaced.
 
-**Cost:** None.
+**Rejected:** Ordering the calls by control nodes' clocks could let a move undo a rollback. Cancelling the earlier move as the later begins would cancel it for nothing if that then failed.
+
+**Test:** `tests/test_overlapping_moves.py`.
+
+**Cost:** One more write for a move that waits. Of two that begin within that write's time, either may get 409.

@@ -68,8 +68,11 @@ pub struct Saved<T> {
 impl Caller {
     /// With every change that has been acknowledged, and every one in doubt that will ever be saved.
     pub async fn account(&self) -> Result<Arc<Account>> {
-        let catalog = self.control.settled_catalog(|subject| subject == Principal::Tenant(self.id)).await?;
-        self.account_in(&catalog).cloned()
+        self.account_in(&*self.settled_catalog().await?).cloned()
+    }
+
+    pub async fn settled_catalog(&self) -> Result<Arc<Catalog>> {
+        self.control.settled_catalog(|subject| subject == Principal::Tenant(self.id)).await
     }
 
     /// Saves what `edit` makes of the account, and returns once new invokes see it (rule 9).
@@ -211,11 +214,16 @@ impl Caller {
             }
             let _turn = platform.locks.ending_doubt.lock().await;
             platform.locks.is_in_doubt.store(false, Ordering::Relaxed);
-            let touch = |catalog: &Catalog| Ok((platform.plan(catalog, &[], |_| Ok(()))?.metered.change, ()));
-            while platform.control.transact(touch).await.is_err_and(|error| error.status.is_server_error()) {
+            while platform.touch().await.is_err_and(|error| error.status.is_server_error()) {
                 sleep(END_DOUBT_INTERVAL).await;
             }
         });
+    }
+
+    /// Saves the account unchanged.
+    pub async fn touch(&self) -> Result<()> {
+        let touch = |catalog: &Catalog| Ok((self.plan(catalog, &[], |_| Ok(()))?.metered.change, ()));
+        self.control.transact(touch).await.map(drop)
     }
 
     /// Waits until no other call of the tenant's is uploading to this node, and few others' if `bytes` are many. This call

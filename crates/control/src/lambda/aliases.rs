@@ -8,7 +8,7 @@ use axum::routing::{get, post};
 use model::{Alias, Canary, Function, Qualifier, Version, VersionNumber};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::sleep_until;
 use wire::unix_ms;
 
 use super::alias_prewarm::prewarm;
@@ -81,44 +81,41 @@ async fn update(
     Path(InPath { alias: name }): Path<InPath>,
     Body(request): Body<Request>,
 ) -> Reply {
-    // The owner is told it before the commit.
-    let revision_id = new_revision_id();
     let updated = |function: &Function| -> Result<Alias> {
         let old = find(&named, function, &name)?;
         check_revision_id(&request.revision_id, &old.revision_id)?;
-        let mut alias =
-            Alias { revision_id: revision_id.clone(), ..request.apply(&named, function, old.clone())? };
+        let mut alias = request.apply(&named, function, old.clone())?;
         if alias.version != old.version {
             alias.history.push(old.version);
             alias.history.drain(..alias.history.len().saturating_sub(MAX_HISTORY));
         }
         Ok(alias)
     };
-    let account = named.caller.account().await?;
-    named.caller.check_may_change(&account)?;
+    let catalog = named.caller.settled_catalog().await?;
+    let account = named.caller.account_in(&catalog)?;
+    named.caller.check_may_change(account)?;
     // Any refusal is left to the edit, which makes it final.
-    let (mut waited_at, mut shift_ends) = (None, Instant::now());
-    if let Ok(function) = named.found_in(&account)
+    let mut wait = None;
+    if let Ok(function) = named.found_in(account)
         && let (Ok(old), Ok(new)) = (find(&named, &function, &name), updated(&function))
-        && let Some(prewarmed) = prewarm(&named.caller.control, &account, &function, old, &new).await
     {
-        (waited_at, shift_ends) = (Some(old.revision_id.clone()), prewarmed.shift_ends);
+        wait = prewarm(&named.caller.control, (account, catalog.revision), &function, old, &new).await;
     }
 
     let edit = |function: &mut Function| {
-        let alias = updated(function)?;
-        // The other change may have been a rollback, which this one must not undo.
-        let revision = &find(&named, function, &name)?.revision_id;
-        if waited_at.as_ref().is_some_and(|waited_at| waited_at != revision) {
-            return Err(Error::conflict(format!(
+        let mut alias = updated(function)?;
+        if let Some(wait) = &wait {
+            alias.revision_id = wait.revision_after(find(&named, function, &name)?).ok_or_else(|| Error::conflict(format!(
                 "The alias {name} was changed while this call waited for sandboxes to start, so this call changed nothing"
-            )));
+            )))?;
         }
         function.aliases.insert(name.clone(), alias);
         Ok(Json(describe(&named, &name, &function.aliases[&name])))
     };
     let reply = named.edit(edit).await?;
-    sleep_until(shift_ends).await;
+    if let Some(wait) = wait {
+        sleep_until(wait.shift_ends).await;
+    }
     Ok(reply)
 }
 
