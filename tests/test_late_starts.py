@@ -4,6 +4,7 @@ import ctypes
 import json
 import os
 import socket
+import struct
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
@@ -14,6 +15,7 @@ import pytest
 from harness import Hold, eventually, zip_of
 
 PIDFD_GETFD = 438
+SO_ATTACH_FILTER = 26
 UNKNOWN = "Lanternfish.OutcomeUnknown"
 HELD_IN_INIT = """
 import os, time
@@ -54,9 +56,13 @@ def paused(cluster, nodes):
             cluster.signal(node, SIGCONT)
 
 
-def break_links(cluster, name, peer):
+def address_of(cluster, name):
     nodes = json.loads((cluster.dir / "machine.json").read_text())["topology"]["nodes"]
-    host, port = next(node["address"] for node in nodes if node["name"] == peer).rsplit(":", 1)
+    host, port = next(node["address"] for node in nodes if node["name"] == name).rsplit(":", 1)
+    return host, int(port)
+
+
+def with_each_socket(cluster, name, act):
     pid = cluster.node(name)["pid"]
     process = os.pidfd_open(pid)
     for file in Path(f"/proc/{pid}/fd").iterdir():
@@ -64,9 +70,25 @@ def break_links(cluster, name, peer):
             if os.readlink(file).startswith("socket:"):
                 copy = ctypes.CDLL(None).syscall(PIDFD_GETFD, process, int(file.name), 0)
                 with socket.socket(fileno=copy) as link:
-                    if link.getpeername() == (host, int(port)):
-                        link.shutdown(socket.SHUT_RDWR)
+                    act(link)
     os.close(process)
+
+
+def break_links(cluster, name, peer):
+    far_end = address_of(cluster, peer)
+    with_each_socket(
+        cluster, name, lambda link: link.getpeername() == far_end and link.shutdown(socket.SHUT_RDWR)
+    )
+
+
+def drop_packets(cluster, name, peer):
+    """Those that come from `peer`, on the connections that `name` has made to it."""
+    far_end, return_zero = (
+        address_of(cluster, peer),
+        ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0)),
+    )
+    option = socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(return_zero))
+    with_each_socket(cluster, name, lambda link: link.getpeername() == far_end and link.setsockopt(*option))
 
 
 def deploy_held_in_init(cluster, hold, **settings):
@@ -153,7 +175,39 @@ def test_a_functions_call_that_was_reset_does_not_begin_when_its_frontend_wakes(
         assert runs_once_all_have_ended(cluster, in_init) == 1
 
 
-@pytest.mark.xfail(strict=False, reason="journal/bugs/stopping_frontends_pause_times_out_functions.md")
+@pytest.mark.skipif(os.geteuid() != 0, reason="taking a node's sockets takes root")
+def test_nor_does_one_whose_frontend_was_cut_off_from_only_the_calling_worker(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1, "--frontends", 1)
+    with ThreadPoolExecutor() as pool, Hold() as in_init, Hold() as after_reset:
+        tenant = deploy_held_in_init(cluster, in_init)
+        tenant.deploy("caller", code=zip_of({"index.py": CALLS_ONCE}), MemorySize=256, Timeout=60)
+        answer = pool.submit(tenant.invoke, "caller", after_reset.event)
+        eventually(lambda: in_init.runs)
+
+        drop_packets(cluster, "worker-0", "frontend-0")
+
+        eventually(lambda: after_reset.runs)
+        after_reset.release()
+        assert answer.result().result == "reset"
+        assert runs_once_all_have_ended(cluster, in_init) == 1
+
+
+def test_the_call_of_a_function_that_hung_up_by_itself_still_runs(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1, "--frontends", 1)
+    hangs_up = CALLS_ONCE.replace("Config(", "Config(read_timeout=5, ").replace(
+        "ConnectionClosed", "ReadTimeout"
+    )
+    with ThreadPoolExecutor() as pool, Hold() as in_init, Hold() as afterwards:
+        tenant = deploy_held_in_init(cluster, in_init)
+        tenant.deploy("caller", code=zip_of({"index.py": hangs_up}), MemorySize=256, Timeout=60)
+        answer = pool.submit(tenant.invoke, "caller", afterwards.event)
+        eventually(lambda: afterwards.release() or answer.done())
+        # Beyond the last lease that the worker gave for a heartbeat.
+        time.sleep(2.5)
+
+        assert runs_once_all_have_ended(cluster, in_init) == 2
+
+
 def test_a_functions_call_is_reset_if_its_frontend_is_paused_as_it_stops(own_cluster):
     cluster = own_cluster("--workers", 1, "--partitions", 1, "--frontends", 1)
     frontend = cluster.node("frontend-0")

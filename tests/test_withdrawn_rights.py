@@ -3,7 +3,6 @@
 from concurrent.futures import ThreadPoolExecutor
 from signal import SIGKILL
 
-import pytest
 from harness import Hold, eventually, returning, zip_of
 from harness.code import SAMPLES
 from harness.wires import wire_to_etcd
@@ -115,26 +114,34 @@ def test_a_run_reads_no_secret_once_its_tenant_is_suspended(cluster, tenant):
     assert run.result().result == "AccessDeniedException"
 
 
-@pytest.mark.xfail(strict=False, reason="journal/bugs/unrelated_role_cancels_second_run.md")
 def test_a_new_role_does_not_cancel_the_second_run_of_a_call(own_cluster):
-    """Not strict, since it takes a caller on another worker than its callee."""
     cluster = own_cluster("--workers", 3, "--partitions", 1, "--seats", 14)
-    tenant, retried = (
-        cluster.new_tenant(),
-        {"Tags": {"lanternfish:retry-on-host-loss": "true"}, "Timeout": 30},
-    )
-    source = """import boto3, json
+    tenant = cluster.new_tenant()
+    source = """import boto3, json, os, time
 def handler(event, _):
-    return boto3.client("lambda").invoke(FunctionName="sample", Payload=json.dumps(event)).get("FunctionError")
+    os.mknod(held := "/tmp/" + event["hold"])
+    while os.path.exists(held):
+        time.sleep(0.02)
+    return boto3.client("lambda").invoke(FunctionName="sample", Payload=json.dumps(event["then"])).get("FunctionError")
 """
-    tenant.deploy(**retried)
-    tenant.deploy("caller", code=zip_of({"index.py": source}), **retried)
+    tenant.deploy(Tags={"lanternfish:retry-on-host-loss": "true"}, Timeout=60)
+    tenant.deploy("caller", code=zip_of({"index.py": source}), MemorySize=256, Timeout=90)
 
-    with ThreadPoolExecutor(12) as pool, Hold() as hold:
-        runs = [pool.submit(tenant.invoke, "caller", hold.event) for _ in range(12)]
-        eventually(lambda: hold.runs == 12)
+    def workers(condition):
+        return {host["worker"] for host in cluster.status()["hosts"] if condition(host)}
+
+    with ThreadPoolExecutor() as pool, Hold() as in_caller, Hold() as in_callee:
+        run = pool.submit(tenant.invoke, "caller", in_caller.event | {"then": in_callee.event})
+        eventually(lambda: in_caller.runs)
+        [callers] = eventually(lambda: workers(lambda host: host["running"]))
+        pool.submit(cluster.cli, "worker", "drain", callers, check=False)
+        eventually(lambda: callers in workers(lambda host: host["condition"] == "draining"))
+        in_caller.release()
+        eventually(lambda: in_callee.runs)
+        [callees] = eventually(lambda: workers(lambda host: host["running"]) - {callers})
         new_role(tenant, "unused")
-        cluster.signal(cluster.node("worker-0"), SIGKILL)
-        eventually(lambda: hold.release() or all(run.done() for run in runs))
 
-    assert [run.result().result for run in runs] == [None] * 12
+        cluster.signal(cluster.node(callees), SIGKILL)
+
+        eventually(lambda: in_callee.release() or run.done())
+        assert run.result().result is None

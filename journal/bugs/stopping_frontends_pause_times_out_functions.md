@@ -6,8 +6,9 @@
 
 **Cause:** A stopping front-end closes its links of heartbeats and refuses new ones, and workers take neither for silence.
 
-**Fix:** Open. It was found too late for a fix to be tested. The front-end could keep those links until its last other connection has closed.
+**Fix:** A front-end keeps each such link until the last of that worker's relayed connections has closed, and never evicts one as idle. A worker relays nothing before
+the link is up, so no connection that comes just before the stop is left without one.
 
-**Test:** `test_a_functions_call_is_reset_if_its_frontend_is_paused_as_it_stops`, expected to fail.
+**Test:** `test_a_functions_call_is_reset_if_its_frontend_is_paused_as_it_stops`.
 
-**Cost:** None.
+**Cost:** A worker's first connection to a front-end waits for one more round trip.

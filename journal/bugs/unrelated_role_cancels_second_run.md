@@ -5,8 +5,11 @@
 **Showed:** A function invoked one that has `retry-on-host-loss`. The tenant created an unused role, and the callee's worker was killed. The call got
 `OutcomeUnknown`.
 
-**Cause:** By reading, the second run reuses the first's pass, whose [count of changes to rights](suspended_function_reads_secrets.md) the owner then refuses.
+**Cause:** The second run reused the first's pass, whose [count of changes to rights](suspended_function_reads_secrets.md) the owner then refused. That refusal
+means "judge it again", which a front-end does only before a first run. The same went for a change to a URL's CORS settings, or to its event's format.
 
-**Fix:** None yet, for lack of time. The second run could leave the count out, since the call was allowed when it began.
+**Fix:** A second run's pass leaves all three out, since the invoke was allowed when it began. A revoked key, a deleted URL and a suspension still stop it.
 
-**Test:** `test_a_new_role_does_not_cancel_the_second_run_of_a_call`, which is expected to fail. It showed the bug in one run of three, as placement decides.
+**Test:** `test_a_new_role_does_not_cancel_the_second_run_of_a_call`. It drains the caller's worker, so that the callee is always on another.
+
+**Cost:** A call that began before its right was withdrawn, or its URL made private, may have its second run afterwards.

@@ -249,6 +249,7 @@ impl Gateway {
                     account,
                     pass: AuthContext { key: Some(key), ..AuthContext::default() },
                     function: None,
+                    relayed: None,
                 };
                 self.invoke(sender, route, request, request_id, body, upload).await
             }
@@ -292,7 +293,8 @@ impl Gateway {
             let arn = model::function_arn(region, callee.tenant, &callee.function, callee.qualifier);
             pass = lookup.pass_to_invoke(&arn).await?;
         }
-        let sender = Sender { account, pass, function: Some(function.name.clone()) };
+        let relayed = upload.connection.relay_lease.get().cloned();
+        let sender = Sender { account, pass, function: Some(function.name.clone()), relayed };
         self.invoke(sender, route, request, request_id, body, upload).await
     }
 

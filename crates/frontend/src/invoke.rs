@@ -10,8 +10,8 @@ use bytes::Bytes;
 use event_log::{AcceptError, EventQueue};
 use http::header::CONTENT_TYPE;
 use http::{HeaderMap, HeaderName, HeaderValue, Response, StatusCode};
-use invoker::StreamSender;
 use invoker::lineage::{Hop, is_in_loop, without_lineage};
+use invoker::{RelayLease, StreamSender};
 use metrics::Counter;
 use model::{
     Account, Answer, ApiError, AuthContext, Ending, Event, FunctionId, Invocation, InvokeError, NodeConfig,
@@ -67,6 +67,7 @@ pub struct Sender {
     pub pass: AuthContext,
     /// The name of the function that is calling, if one is.
     pub function: Option<String>,
+    pub relayed: Option<Arc<RelayLease>>,
 }
 
 impl Sender {
@@ -86,6 +87,7 @@ pub struct Order {
     /// The partition's owner says whether the function exists. Our catalog only hints at its timeout.
     pub timeout: Duration,
     pass: AuthContext,
+    relayed: Option<Arc<RelayLease>>,
     pub target: Target,
     pub invocation: Invocation,
     pub arrived: Instant,
@@ -99,7 +101,7 @@ pub struct Order {
 impl Order {
     /// Lets go of the account, whose count all threads share, while it is still in this one's cache.
     pub fn new(
-        Sender { account, pass, .. }: Sender,
+        Sender { account, pass, relayed, .. }: Sender,
         target: Target,
         invocation: Invocation,
         Arrival { at: arrived, doubt }: Arrival,
@@ -119,6 +121,7 @@ impl Order {
             partition: account.home(),
             timeout,
             pass,
+            relayed,
             target,
             invocation,
             arrived,
@@ -209,7 +212,16 @@ impl Invokes {
         let asked_for_lease = wants_timing.then(Instant::now);
         let (answer, sent_after) = self
             .invoker
-            .invoke(*partition, target, pass, invocation, stream.as_deref(), *arrived, *timeout)
+            .invoke(
+                *partition,
+                target,
+                pass,
+                invocation,
+                stream.as_deref(),
+                order.relayed.as_ref(),
+                *arrived,
+                *timeout,
+            )
             .await;
         let request_id = invocation.request_id;
         let answer = answer.inspect_err(|error| {

@@ -23,6 +23,7 @@ mod lanes;
 mod links;
 mod protocols;
 pub mod proxy;
+mod relays;
 pub mod route;
 mod server;
 mod streaming;

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
-use invoker::{Invoker, LinkThread, SharedInvoker, StreamSender};
+use invoker::{Invoker, LinkThread, Relayed, SharedInvoker, StreamSender};
 use model::{
     Answer, AuthContext, Authorized, Invocation, InvokeError, NodeConfig, PartitionId, Revision, Role,
     Target, TenantId,
@@ -52,16 +52,17 @@ impl Links {
         pass: &AuthContext,
         invocation: &Invocation,
         stream: Option<&StreamSender>,
+        relayed: Relayed,
         arrived: Instant,
         timeout_hint: Duration,
     ) -> impl Future<Output = (Result<Answer, InvokeError>, Duration)> {
         match self {
-            Self::Own(it) => {
-                it.invoke(partition, target, pass, invocation, stream, arrived, timeout_hint).left_future()
-            }
-            Self::Shared(it) => {
-                it.invoke(partition, target, pass, invocation, stream, arrived, timeout_hint).right_future()
-            }
+            Self::Own(it) => it
+                .invoke(partition, target, pass, invocation, stream, relayed, arrived, timeout_hint)
+                .left_future(),
+            Self::Shared(it) => it
+                .invoke(partition, target, pass, invocation, stream, relayed, arrived, timeout_hint)
+                .right_future(),
         }
     }
 

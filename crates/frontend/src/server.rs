@@ -14,9 +14,9 @@ use crate::admission::connections::{Connection, Connections};
 use crate::admission::refusal::{linger, refuse};
 use crate::admission::timers::read_timeout;
 use crate::admission::tuning::{HANDSHAKE_TIMEOUT, MEMORY_CHECK_INTERVAL};
-use crate::calling_function;
 use crate::gateway::Gateway;
 use crate::protocols::Protocols;
+use crate::{calling_function, relays};
 
 const TLS_HANDSHAKE_RECORD: u8 = 0x16;
 /// A front-end that seems behind keeps a worker waiting this long, by when that has tried another. If none is better, it still serves.
@@ -98,12 +98,10 @@ async fn greet(
             }
             let handshake = connection.handshake(calling_function::accept(gateway.identity.clone(), socket));
             let (function, stream) = read_timeout(HANDSHAKE_TIMEOUT, handshake).await?;
-            let Some(function) = function else {
-                return tokio::select! {
-                    ended = wire::exchange_heartbeats(stream) => ended,
-                    () = connection.asked_to_close() => Ok(()),
-                };
-            };
+            let Some(function) = function else { return relays::send_heartbeats(stream, connection).await };
+            if let Some(watch) = function.watch {
+                connection.relay_lease.get_or_init(|| relays::lease_of(watch));
+            }
             connection.uses_tls.set(stream.is_encrypted());
             connection.function.get_or_init(|| function.into());
             http.converse(stream, connection).await

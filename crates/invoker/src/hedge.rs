@@ -32,9 +32,9 @@ impl Invoker {
             let same_version = Target { qualifier: Some(Qualifier::Version(grant.number)), ..target.clone() };
             Box::pin(self.drive(
                 |now| call.second_run(first_is_under_way, now),
-                Origin::FirstRun(terms.outstanding),
+                Origin::FirstRun(terms.outstanding, terms.relayed),
                 &same_version,
-                pass,
+                &pass.for_second_run(),
                 invocation,
                 stream,
             ))

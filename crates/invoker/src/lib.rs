@@ -8,8 +8,8 @@ mod client_delay;
 mod hedge;
 mod large_payloads;
 pub mod lineage;
-mod long_stalls;
 mod owners;
+mod relay_lease;
 mod retry_budget;
 mod shared;
 mod stream;
@@ -22,6 +22,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
+use lease::tuning::PERMIT_TERM;
 use lease::{Call, CallEvent, IssuedPermit, Step, Time};
 use model::{
     Answer, AuthContext, Authorized, Invocation, InvokeError, NodeConfig, PartitionId, Revision, Tally,
@@ -29,6 +30,7 @@ use model::{
 };
 use owners::{Owners, Query};
 use protocol::Denial;
+pub use relay_lease::{RelayLease, Relayed};
 use retry_budget::RetryBudgets;
 pub use shared::{LinkThread, SharedInvoker};
 pub use stream::{Credit, Part, ResponseStream, StreamSender, response_stream};
@@ -69,11 +71,12 @@ impl Invoker {
         pass: &AuthContext,
         invocation: &Invocation,
         stream: Option<&StreamSender>,
+        relayed: Relayed,
         arrived: Instant,
         timeout_hint: Duration,
     ) -> impl Future<Output = (Result<Answer, InvokeError>, Duration)> {
         let begin = begin(partition, invocation, arrived, timeout_hint);
-        self.drive(begin, Origin::Queued(Duration::ZERO), target, pass, invocation, stream)
+        self.drive(begin, Origin::Queued(Duration::ZERO, relayed), target, pass, invocation, stream)
     }
 
     /// Runs a queued event at most once. Its timeout starts when it is sent to a worker.
@@ -86,7 +89,7 @@ impl Invoker {
         timeout_hint: Duration,
     ) -> Result<Answer, InvokeError> {
         let begin = move |now| Call::begin_event(invocation.request_id, partition, timeout_hint, now);
-        self.drive(begin, Origin::Queued(Duration::ZERO), target, pass, invocation, None).await.0
+        self.drive(begin, Origin::Queued(Duration::ZERO, None), target, pass, invocation, None).await.0
     }
 
     /// The share of placement nodes that this thread has a link to, times the share of workers that answer it.
@@ -109,19 +112,22 @@ impl Invoker {
         let mut open = OpenCall { call, owners: &self.owners };
         let mut sent = now;
         let own = Cell::default();
-        let (mut queued_for, outstanding) = match origin {
-            Origin::Queued(time) => (time, &own),
-            Origin::FirstRun(outstanding) => (Duration::ZERO, outstanding),
+        let (mut queued_for, outstanding, relayed) = match origin {
+            Origin::Queued(time, relayed) => (time, &own, relayed),
+            Origin::FirstRun(outstanding, relayed) => (Duration::ZERO, outstanding, relayed),
         };
         loop {
             let grant = || open.call.grant().expect("offers and sends follow a grant");
-            let terms = |budget| Terms { grant: grant(), budget, outstanding };
+            let terms = |budget| Terms { grant: grant(), budget, outstanding, relayed };
             let event = match step {
                 Step::Acquire { pause, until } => {
                     let queued_for = std::mem::take(&mut queued_for);
                     let acquire = pin!(async {
                         if !pause.is_zero() {
                             sleep(pause).await;
+                        }
+                        if let Some(lease) = relayed {
+                            Box::pin(lease.until_it_covers_a_first_permit()).await;
                         }
                         let seed = invocation.request_id.seed();
                         self.owners.acquire(&open.call, target, pass, seed, until - now, queued_for).await
@@ -173,6 +179,10 @@ impl Invoker {
                 }
             };
             now = wire::now();
+            let event = match (event, relayed) {
+                (CallEvent::Ready, Some(lease)) if !lease.covers(PERMIT_TERM, now) => CallEvent::TimeUp,
+                (event, _) => event,
+            };
             open.call.outwait(outstanding.get());
             step = open.call.handle(event, now);
             open.return_unused();
@@ -244,9 +254,9 @@ fn begin(
 /// Where a call comes from.
 enum Origin<'a> {
     /// The invoke took this long to reach this thread. That counts as part of the first lease's time.
-    Queued(Duration),
+    Queued(Duration, Relayed<'a>),
     /// It is a second run. The first run's call must outwait its permit too.
-    FirstRun(&'a Cell<IssuedPermit>),
+    FirstRun(&'a Cell<IssuedPermit>, Relayed<'a>),
 }
 
 /// A call that gives its lease back if it is dropped half way.

@@ -26,7 +26,7 @@ use tokio::time::sleep;
 use wire::{FairScheduler, INVOKE_COST, Identity, Tasks};
 
 use crate::backpressure::Window;
-use crate::{Invoker, Origin, StreamSender};
+use crate::{Invoker, Origin, RelayLease, Relayed, StreamSender};
 
 /// A thread that runs an [`Invoker`] for others. It ends when this handle and all its clones are dropped.
 #[derive(Clone)]
@@ -61,6 +61,7 @@ struct Invoke {
     pass: AuthContext,
     invocation: Invocation,
     stream: Option<StreamSender>,
+    relayed: Option<Arc<RelayLease>>,
     arrived: Instant,
     timeout_hint: Duration,
     handed_over: Instant,
@@ -110,6 +111,7 @@ impl SharedInvoker {
         pass: &AuthContext,
         invocation: &Invocation,
         stream: Option<&StreamSender>,
+        relayed: Relayed<'_>,
         arrived: Instant,
         timeout_hint: Duration,
     ) -> Answered {
@@ -126,6 +128,7 @@ impl SharedInvoker {
             pass: pass.clone(),
             invocation: invocation.clone(),
             stream: stream.cloned(),
+            relayed: relayed.cloned(),
             arrived,
             timeout_hint,
             handed_over: Instant::now(),
@@ -199,12 +202,13 @@ impl Invoke {
         mut waiter: oneshot::Sender<Answered>,
         results: Rc<Outbox<Finished>>,
     ) {
-        let Self { partition, target, pass, invocation, stream, arrived, timeout_hint, handed_over } = &*self;
+        let Self { partition, target, pass, invocation, stream, relayed, arrived, timeout_hint, handed_over } =
+            &*self;
         let answered = {
             let begin = crate::begin(*partition, invocation, *arrived, *timeout_hint);
             let call = pin!(invoker.drive(
                 begin,
-                Origin::Queued(handed_over.elapsed()),
+                Origin::Queued(handed_over.elapsed(), relayed.as_ref()),
                 target,
                 pass,
                 invocation,

@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::net::SocketAddr;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
@@ -19,8 +20,8 @@ use tokio::time::{sleep, timeout};
 use wire::{Identity, Limits, Receiver, Sender, now};
 
 use crate::large_payloads::{LargePayloads, SMALL_PAYLOAD_BYTES, SentPayload};
-use crate::long_stalls::LongStalls;
 use crate::owners::Owners;
+use crate::relay_lease::{RelayLease, Relayed};
 use crate::stream::{Arrival, Relay, StreamSender};
 use crate::tickets::Tickets;
 
@@ -33,7 +34,6 @@ const LINK_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const RUNS_GO_AHEAD_FROM: ProtocolVersion = ProtocolVersion(11);
 
 pub struct Workers {
-    stalls: LongStalls,
     identity: Identity,
     /// Our own address, if this is a front-end.
     frontend: Option<SocketAddr>,
@@ -48,7 +48,6 @@ impl Workers {
         let workers = Self {
             identity: identity.clone(),
             frontend,
-            stalls: LongStalls::watch(),
             owners: owners.clone(),
             workers: RefCell::default(),
         };
@@ -74,16 +73,7 @@ impl Workers {
     fn dial(&self, address: SocketAddr) -> Rc<Worker> {
         let owners = self.owners.clone();
         let (state, answered, doubted, watched, silences) = Default::default();
-        let worker = Rc::new(Worker {
-            address,
-            owners,
-            stalls: self.stalls.clone(),
-            state,
-            answered,
-            doubted,
-            watched,
-            silences,
-        });
+        let worker = Rc::new(Worker { address, owners, state, answered, doubted, watched, silences });
         let (linked, identity, frontend) = (worker.clone(), self.identity.clone(), self.frontend);
         spawn_local(async move {
             let session = async |sender: Sender<WorkerRequest>, receiver| {
@@ -102,7 +92,6 @@ impl Workers {
 pub struct Worker {
     address: SocketAddr,
     owners: Rc<Owners>,
-    stalls: LongStalls,
     state: RefCell<State>,
     /// The offer that was out has been accepted, or its link has broken.
     answered: Notify,
@@ -129,13 +118,14 @@ pub struct Terms<'a> {
     pub budget: Budget,
     /// Is raised to the run's permit, if the run is given up without its worker's word.
     pub outstanding: &'a Cell<IssuedPermit>,
+    pub relayed: Relayed<'a>,
 }
 
 struct SentRun {
     large_payload: Option<Box<SentPayload>>,
     state: RunState,
     permit: IssuedPermit,
-    sent_at: Time,
+    relayed: Option<Arc<RelayLease>>,
 }
 
 enum RunState {
@@ -150,9 +140,8 @@ impl Worker {
     pub async fn until_ready_for(&self, invocation: &Invocation, asked_at: Time, until: Time) -> CallEvent {
         let event = self.offer(asked_at, until).await;
         let must_wait = || {
-            self.stalls.has_just_had_one(now())
-                || invocation.payload.len() > SMALL_PAYLOAD_BYTES
-                    && !self.state.borrow_mut().admits_large(&invocation.payload)
+            invocation.payload.len() > SMALL_PAYLOAD_BYTES
+                && !self.state.borrow_mut().admits_large(&invocation.payload)
         };
         while event == CallEvent::Ready && must_wait() {
             if now() >= until.min(asked_at + MAX_WAIT_FOR_LINK) {
@@ -225,13 +214,17 @@ impl Worker {
         let fits =
             |link: &&Sender<_>| !link.is_closed() && link.room() > invocation.payload.len() + HEADROOM_BYTES;
         let link = link.as_ref().filter(fits)?;
-        let Terms { grant, budget: Budget { run_for: budget, start_by, permit_until, permit }, outstanding } =
-            terms;
+        let Terms {
+            grant,
+            budget: Budget { run_for: budget, start_by, permit_until, permit },
+            outstanding,
+            relayed,
+        } = terms;
         let ticket = runs.insert(|_| SentRun {
             large_payload: None,
             state: RunState::Awaited(Waker::noop().clone()),
             permit,
-            sent_at: now(),
+            relayed: relayed.cloned(),
         });
         let (lease, start, permit_until) = (grant.lease, grant.start.clone(), Some(permit_until));
         let run = Run {
@@ -309,9 +302,7 @@ impl Worker {
                     }
                 }
                 Reply::Refused(ticket, refusal) => self.finish(ticket, CallEvent::Refused(refusal)),
-                Reply::AskToStart(ticket, term) => {
-                    self.state.borrow_mut().renew_permit(ticket, term, &self.stalls, now)
-                }
+                Reply::AskToStart(ticket, term) => self.state.borrow_mut().renew_permit(ticket, term, now),
             }
         }
         self.state.borrow_mut().link = None;
@@ -401,9 +392,9 @@ impl State {
         }
     }
 
-    /// After a long stall the run is refused, and sent again if its client is still there.
-    fn renew_permit(&mut self, ticket: Ticket, term: Duration, stalls: &LongStalls, now: Time) {
-        let run = self.runs.get_mut(ticket).filter(|run| !stalls.has_had_one_since(run.sent_at, now));
+    /// Otherwise the run is refused, and sent again once its client is known to be there.
+    fn renew_permit(&mut self, ticket: Ticket, term: Duration, now: Time) {
+        let run = self.runs.get_mut(ticket).filter(|run| run.relayed.iter().all(|it| it.covers(term, now)));
         let is_renewed = run.map(|run| run.permit.renew(term, now)).is_some();
         if let Some(link) = &self.link {
             link.send(&WorkerRequest::MayStart(ticket, is_renewed));

@@ -18,7 +18,14 @@ pub struct CallingFunction {
     pub role: String,
     pub has_created_role: bool,
     pub boundary: Option<FunctionPatterns>,
+    /// That which resets this connection if the front-end falls silent. A worker of 0.3.0 has none.
+    #[serde(default)]
+    pub watch: Option<WatchId>,
 }
+
+/// Names a worker's watch of a front-end's heartbeats. It is random, and never used again once that has found silence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct WatchId(pub u64);
 
 impl CallingFunction {
     pub fn of(version: &Version) -> Self {
@@ -30,6 +37,7 @@ impl CallingFunction {
             role: version.role.to_string(),
             has_created_role: version.integrations.has_created_role,
             boundary: version.integrations.boundary.clone(),
+            watch: None,
         }
     }
 }

@@ -64,6 +64,12 @@ impl AuthContext {
         self.function.is_none_or(|id| id == function.id)
     }
 
+    /// The invoke was allowed when its first run began. A change of roles or settings since then would have a front-end judge it
+    /// anew, which nobody does for a second run.
+    pub fn for_second_run(&self) -> Self {
+        Self { url_settings: None, is_rest_event: None, generations: None, ..self.clone() }
+    }
+
     /// Looks up no key or URL unless `catalog` is newer than the front-end's, which is seldom. An older one could
     /// not tell a new key from a revoked one.
     pub fn check(&self, target: &Target, catalog: &Catalog) -> Result<(), InvokeError> {

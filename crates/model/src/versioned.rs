@@ -13,6 +13,7 @@ use crate::ProtocolVersion;
 pub trait LinkMessage: Serialize + DeserializeOwned {}
 
 impl LinkMessage for () {}
+impl LinkMessage for crate::Time {}
 impl LinkMessage for bytes::Bytes {}
 
 /// Lets these types be sent, and adds a test that holds them to the recordings in the crate's `encodings` folder.

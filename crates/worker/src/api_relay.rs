@@ -26,7 +26,7 @@ use tokio_util::io::{InspectReader, InspectWriter};
 use wire::{Identity, Stream};
 
 use crate::descriptors::Quota;
-use crate::frontend_watch::FrontendWatch;
+use crate::frontend_watch::{FrontendWatches, Watch};
 use crate::relayed_connections::{Connection, Connections};
 
 /// The size of each of a connection's four socket buffers. The kernel would otherwise let them grow to megabytes.
@@ -61,7 +61,7 @@ pub fn start(
         let relay = Rc::new(Relay {
             identity,
             frontends,
-            watch: FrontendWatch::default(),
+            watches: FrontendWatches::default(),
             accounts,
             grants,
             connections: Connections::new(share),
@@ -81,7 +81,7 @@ pub fn start(
 struct Relay {
     identity: Identity,
     frontends: Frontends,
-    watch: FrontendWatch,
+    watches: FrontendWatches,
     accounts: Accounts,
     grants: Arc<NetworkGrants>,
     connections: Connections,
@@ -138,9 +138,9 @@ impl Relay {
         if sandbox.peek(&mut [0]).await? == 0 {
             return Ok(());
         }
-        let (address, mut frontend) = self.connect().await?;
+        let (watch, mut frontend) = self.connect().await?;
         limit_buffers(frontend.socket())?;
-        let greeting = serde_json::to_vec(caller)?;
+        let greeting = serde_json::to_vec(&CallingFunction { watch: Some(watch.id), ..caller.clone() })?;
         let length = u16::try_from(greeting.len()).map_err(io::Error::other)?;
         frontend.write_all(&[&length.to_be_bytes(), &greeting[..]].concat()).await?;
         let sandbox = InspectReader::new(sandbox, |_| connection.note_request());
@@ -149,14 +149,14 @@ impl Relay {
             copy_bidirectional_with_sizes(&mut sandbox, &mut frontend, BUFFER_BYTES / 2, BUFFER_BYTES / 2);
         tokio::select! {
             copied = copy => return copied.map(drop),
-            () = self.watch.falls_silent(&self.identity, address) => {}
+            () = watch.falls_silent() => {}
         }
         // With a reset, the kernel drops a request that it has yet to deliver.
         sockopt::set_socket_linger(frontend.socket(), Some(Duration::ZERO))?;
         Err(io::ErrorKind::TimedOut.into())
     }
 
-    async fn connect(&self) -> io::Result<(SocketAddr, Stream)> {
+    async fn connect(&self) -> io::Result<(Rc<Watch>, Stream)> {
         let mut frontends =
             Vec::from_iter(self.frontends.lock().expect("nothing panics while holding it").clone());
         frontends.shuffle(&mut rand::rng());
@@ -164,7 +164,10 @@ impl Relay {
             if turn > 0 {
                 sleep(ATTEMPT_INTERVAL * turn).await;
             }
-            wire::connect_to_shared_port(&self.identity, address).await.map(|stream| (address, stream))
+            let watch = self.watches.of(&self.identity, address);
+            let (stream, ()) =
+                tokio::try_join!(wire::connect_to_shared_port(&self.identity, address), watch.linked())?;
+            io::Result::Ok((watch, stream))
         };
         if frontends.is_empty() {
             return Err(io::ErrorKind::NotFound.into());

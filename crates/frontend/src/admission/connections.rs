@@ -8,10 +8,12 @@ use std::cmp::Reverse;
 use std::net::IpAddr;
 use std::pin::pin;
 use std::rc::{Rc, Weak};
+use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
 use futures::future::AbortHandle;
+use invoker::RelayLease;
 use model::CallingFunction;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
@@ -44,6 +46,8 @@ pub struct Connection {
     pub is_trusted_proxy: Cell<bool>,
     /// Set if a worker relays it for one of its sandboxes.
     pub function: OnceCell<Box<CallingFunction>>,
+    /// Set if that worker would reset it.
+    pub relay_lease: OnceCell<Arc<RelayLease>>,
     /// The node is stopping, or wants this client to try another.
     pub is_leaving: Cell<bool>,
     /// Who last signed a request on it.
@@ -240,6 +244,7 @@ impl Connections {
             is_local: Cell::new(false),
             is_trusted_proxy: Cell::new(false),
             function: OnceCell::new(),
+            relay_lease: OnceCell::new(),
             is_leaving: Cell::new(false),
             holder: Cell::new(Holder::stranger(peer)),
             last_served: Cell::new(Instant::now()),

@@ -298,7 +298,7 @@ impl Urls<'_> {
                 is_rest_event: Some(is_rest),
                 ..url.pass()
             };
-            let sender = Sender { account: url.account.clone(), pass, function: None };
+            let sender = Sender { account: url.account.clone(), pass, function: None, relayed: None };
             let mut order =
                 Order::new(sender, url.target.clone(), invocation.clone(), arrived, wants_timing)?;
             order.admit(upload.connection, holder).await?;
