@@ -1,106 +1,23 @@
-//! What a limited key may call. Whatever is not listed here is denied to it.
+//! Admits each call by [the table of operations](model::operations).
 //!
 //! Front-ends check invokes themselves. A call that names a function in its body must pass that name to
 //! [`check_function`], as `Named::new` does.
 
 use std::sync::Arc;
 
-use axum::RequestExt;
-use axum::extract::{MatchedPath, RawPathParams, Request, State};
-use axum::http::Method;
+use axum::RequestPartsExt;
+use axum::extract::{RawPathParams, Request, State};
+use axum::http::request::Parts;
 use axum::middleware::Next;
 use axum::response::Response;
-use model::KeyAction::{Deploy, Read};
-use model::{FunctionName, KeyAction, KeyScope};
+use model::KeyAction::Deploy;
+use model::operations::{Need, Operation, is_rpc_path};
+use model::{FunctionName, KeyScope, Principal};
 
 use crate::Control;
-use crate::error::Result;
+use crate::caller::principal;
+use crate::error::{Error, Result};
 use crate::keys::{revoked, signing_key};
-
-#[derive(Clone, Copy)]
-enum Need {
-    /// Any key will do.
-    Nothing,
-    /// For the functions that the call names. A list leaves out the others.
-    Named(KeyAction),
-    /// The key must be for all functions.
-    Account(KeyAction),
-}
-
-/// By the route without its first segment, which for Lambda is a date.
-fn need_of_route(method: &Method, route: &str) -> Option<Need> {
-    // These are checked by operation.
-    if matches!(route, "/" | "/service/{service}/operation/{operation}") {
-        return Some(Need::Nothing);
-    }
-    let route = route[1..].split_once('/').map_or("", |(_, rest)| rest);
-    let of_function =
-        route.strip_prefix("functions/{function}").or(route.strip_prefix("v1/functions/{function}"));
-    Some(match (method.as_str(), of_function, route) {
-        (_, Some(part), _) => Need::Named(match (method.as_str(), part) {
-            (
-                "GET",
-                ""
-                | "/configuration"
-                | "/code-signing-config"
-                | "/versions"
-                | "/aliases"
-                | "/aliases/{alias}"
-                | "/policy"
-                | "/url"
-                | "/urls"
-                | "/concurrency"
-                | "/provisioned-concurrency"
-                | "/recursion-config"
-                | "/runtime-management-config"
-                | "/event-invoke-config"
-                | "/event-invoke-config/list"
-                | "/template"
-                | "/logs",
-            ) => Read,
-            (
-                _,
-                "/configuration"
-                | "/code"
-                | "/versions"
-                | "/init-check"
-                | "/aliases"
-                | "/aliases/{alias}"
-                | "/aliases/{alias}/rollback"
-                | "/url"
-                | "/triggers"
-                | "/event-invoke-config",
-            ) => Deploy,
-            _ => return None,
-        }),
-        ("GET", _, "functions" | "functions/" | "tags/{function}" | "v1/account" | "v1/triggers") => {
-            Need::Named(Read)
-        }
-        (_, _, "functions" | "tags/{function}") => Need::Named(Deploy),
-        (
-            "GET",
-            _,
-            "v1/figures" | "v1/history" | "v1/history/functions" | "account-settings" | "account-settings/",
-        ) => Need::Account(Read),
-        ("GET", _, "layers" | "layers/{layer}/versions" | "layers/{layer}/versions/{number}") => {
-            Need::Account(Read)
-        }
-        ("POST", _, "layers/{layer}/versions") => Need::Account(Deploy),
-        ("GET", _, "v1/code/{hash}/{key}/{expiry}/{signature}") => Need::Named(Deploy),
-        _ => return None,
-    })
-}
-
-fn need_of_operation(service: &str, operation: &str) -> Option<Need> {
-    Some(match (service, operation) {
-        ("sts", "GetCallerIdentity") => Need::Nothing,
-        ("monitoring", "GetMetricStatistics" | "GetMetricData" | "ListMetrics") => Need::Account(Read),
-        ("logs", "FilterLogEvents" | "GetLogEvents" | "DescribeLogGroups" | "DescribeLogStreams") => {
-            Need::Named(Read)
-        }
-        _ => return None,
-    })
-}
 
 tokio::task_local! {
     /// Set only while a limited key's call is served.
@@ -114,35 +31,56 @@ pub fn scope() -> Option<KeyScope> {
 
 pub async fn authorize(
     State(control): State<Arc<Control>>,
-    mut request: Request,
+    request: Request,
     next: Next,
 ) -> Result<Response> {
-    let Some(id) = signing_key(request.headers()) else { return Ok(next.run(request).await) };
-    let key = control.mirror.catalog().keys.get(id).cloned().ok_or_else(revoked)?;
-    let Some(scope) = key.terms.scope.clone() else { return Ok(next.run(request).await) };
+    let key = signing_key(request.headers())
+        .map(|id| control.mirror.catalog().keys.get(id).cloned().ok_or_else(revoked));
+    let scope = key.transpose()?.and_then(|key| key.terms.scope.clone());
+    let (mut head, body) = request.into_parts();
     let call = async {
-        let route = request.extensions().get().map(MatchedPath::as_str);
-        check(route.and_then(|route| need_of_route(request.method(), route)))?;
-        let parameters = request.extract_parts::<RawPathParams>().await;
+        // The others are admitted once their bodies have been read.
+        if !is_rpc_path(head.uri.path()) {
+            let operation = Operation::at(&head.method, head.uri.path());
+            let operation =
+                operation.ok_or_else(|| Error::unsupported(format!("{} {}", head.method, head.uri.path())));
+            admit(&mut head, operation)?;
+        }
+        let parameters = head.extract::<RawPathParams>().await;
         for (_, function) in parameters.iter().flatten().filter(|(name, _)| *name == "function") {
             check_function(FunctionName::parse(function).map_or(function, |named| named.name))?;
         }
-        Ok(next.run(request).await)
+        Ok(next.run(Request::from_parts(head, body)).await)
     };
-    SCOPE.scope(scope, call).await
+    match scope {
+        Some(scope) => SCOPE.scope(scope, call).await,
+        None => call.await,
+    }
 }
 
-pub fn check_operation(service: &str, operation: &str) -> Result<()> {
-    check(need_of_operation(service, operation))
-}
-
-fn check(need: Option<Need>) -> Result<()> {
+/// `operation` is the call's row in the table, or the refusal for having none.
+pub fn admit(head: &mut Parts, operation: Result<Operation>) -> Result<()> {
+    let need = operation.as_ref().map_or(Need::WholeKey, |it| it.need);
     require(|scope| match need {
-        None => false,
-        Some(Need::Nothing) => true,
-        Some(Need::Named(action)) => scope.allows(action),
-        Some(Need::Account(action)) => scope.allows(action) && scope.functions.covers_all(),
-    })
+        Need::AnyKey => true,
+        Need::Named(action) => scope.allows(action),
+        Need::Account(action) => scope.allows(action) && scope.functions.covers_all(),
+        Need::WholeKey | Need::Operator => false,
+    })?;
+    if need == Need::Operator && principal(head)? != Principal::Operator {
+        return Err(needs_operator());
+    }
+    head.extensions.insert(operation?);
+    Ok(())
+}
+
+/// No handler learns who is calling without this.
+pub fn admitted(head: &Parts) -> Result<Operation> {
+    head.extensions.get().copied().ok_or_else(|| Error::unsupported("this call"))
+}
+
+pub fn needs_operator() -> Error {
+    Error::forbidden("This call needs an operator's key")
 }
 
 pub fn check_function(name: &str) -> Result<()> {

@@ -8,17 +8,18 @@ use std::time::Duration;
 
 use anyhow::Context;
 use axum::extract::FromRequestParts;
+use axum::http::StatusCode;
 use axum::http::request::Parts;
-use axum::http::{Method, StatusCode};
+use model::operations::Effect;
 use model::{Account, Catalog, Code, InvokeError, PartitionId, Principal, Revision, Tenant, TenantId};
 use tokio::sync::{OwnedMutexGuard, OwnedSemaphorePermit};
 use tokio::time::{sleep, timeout};
 
-use crate::Control;
 use crate::error::{Error, Result, unavailable};
 use crate::keys::{self, check_unrevoked, signing_key};
 use crate::liveness::arrival;
 use crate::quotas::{Enforcement, Metered, Quotas};
+use crate::{Control, access};
 
 /// A tenant's calls in progress on one node. More get 429, except deletions, which have as many places again.
 const MAX_CALLS: usize = 64;
@@ -284,10 +285,10 @@ impl Caller {
     }
 
     /// Fails with 429 if the tenant has too many calls in progress.
-    pub fn admit(control: &Arc<Control>, id: TenantId, method: &Method) -> Result<Self> {
-        let (enforcement, max_calls) = match *method {
-            Method::DELETE => (Enforcement::SlowDown, 2 * MAX_CALLS),
-            _ => (Enforcement::Refuse, MAX_CALLS),
+    pub fn admit(control: &Arc<Control>, id: TenantId, head: &Parts) -> Result<Self> {
+        let (enforcement, max_calls) = match access::admitted(head)?.effect {
+            Effect::Removes => (Enforcement::SlowDown, 2 * MAX_CALLS),
+            Effect::Reads | Effect::Changes => (Enforcement::Refuse, MAX_CALLS),
         };
         let caller = Self { enforcement, ..Self::for_operator(control, id) };
         // Less the reference in `TenantLockTable`.
@@ -345,7 +346,7 @@ impl FromRequestParts<Arc<Control>> for Caller {
                     parts.headers.get(model::ORIGIN_HEADER).and_then(|it| Some(it.to_str().ok()?.to_owned()));
                 let length = parts.headers.get(axum::http::header::CONTENT_LENGTH);
                 let body_bytes = length.and_then(|it| it.to_str().ok()?.parse().ok()).unwrap_or(0);
-                Ok(Self { signed_with, origin, body_bytes, ..Self::admit(control, id, &parts.method)? })
+                Ok(Self { signed_with, origin, body_bytes, ..Self::admit(control, id, parts)? })
             }
             Principal::Operator => Err(Error::forbidden(
                 "An operator's key has no functions. Make a tenant with `lanternfish tenant create`.",
@@ -361,11 +362,12 @@ impl FromRequestParts<Arc<Control>> for Operator {
     type Rejection = Error;
 
     async fn from_request_parts(parts: &mut Parts, control: &Arc<Control>) -> Result<Self> {
+        let effect = access::admitted(parts)?.effect;
         match principal(parts)? {
             Principal::Operator => {
                 match signing_key(&parts.headers) {
                     // Status is wanted most while etcd is down.
-                    Some(key) if parts.method.is_safe() => {
+                    Some(key) if effect == Effect::Reads => {
                         keys::check_despite_outage(control, TenantId::OPERATOR, key).await?
                     }
                     Some(key) => check_unrevoked(&*control.catalog().await?, key)?,
@@ -373,7 +375,7 @@ impl FromRequestParts<Arc<Control>> for Operator {
                 }
                 Ok(Self(control.clone()))
             }
-            Principal::Tenant(_) => Err(Error::forbidden("This call needs an operator's key")),
+            Principal::Tenant(_) => Err(access::needs_operator()),
         }
     }
 }

@@ -305,7 +305,7 @@ impl FromRequestParts<Arc<Control>> for Holder {
         };
         let tenant = match principal {
             Principal::Tenant(id) if name.is_some() => Some(Caller::for_operator(control, id)),
-            Principal::Tenant(id) => Some(Caller::admit(control, id, &parts.method)?),
+            Principal::Tenant(id) => Some(Caller::admit(control, id, parts)?),
             Principal::Operator => None,
         };
         let signed_with = signing_key(&parts.headers).unwrap_or_default().to_owned();

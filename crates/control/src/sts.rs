@@ -1,17 +1,12 @@
 //! STS's GetCallerIdentity, which Terraform and others call first, to learn the account's number.
 
-use axum::http::StatusCode;
 use axum::response::Response;
 use serde_json::json;
 
-use crate::error::{Error, Result};
+use crate::error::Result;
 use crate::services::{Call, query};
 
 pub fn serve(Call { caller, operation, request_id, .. }: Call) -> Result<Response> {
-    if operation != "GetCallerIdentity" {
-        let message = "Of STS, Lanternfish Functions supports only GetCallerIdentity.";
-        return Err(Error::new(StatusCode::BAD_REQUEST, "InvalidAction", message));
-    }
     let account = caller.id.to_string();
     let identity =
         json!({ "Arn": format!("arn:aws:iam::{account}:root"), "UserId": account, "Account": account });

@@ -19,7 +19,6 @@ mod function_secrets;
 mod gateway;
 mod invoke;
 mod key_uses;
-mod lanes;
 mod links;
 mod protocols;
 pub mod proxy;
@@ -149,7 +148,7 @@ fn connections_per_thread(config: &NodeConfig, threads: usize) -> usize {
     let count = |role| config.topology.with_role(role).count();
     let links = count(Role::Worker)
         + count(Role::Placement)
-        + count(Role::Control) * proxy::MAX_CALLS * lanes::Lane::COUNT;
+        + count(Role::Control) * proxy::MAX_CALLS * model::operations::Lane::COUNT;
     let spare = (descriptors.saturating_sub(64) / threads).saturating_sub(links + SPARE_DESCRIPTORS);
     (spare / (CONNECTIONS_PER_WAITING + 1) * CONNECTIONS_PER_WAITING)
         .clamp(1, config.settings.frontend_thread_connections.max(1))

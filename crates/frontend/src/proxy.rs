@@ -15,6 +15,7 @@ use http::{Method, Request, Response, StatusCode};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::client::conn::http1::{SendRequest, handshake};
 use hyper_util::rt::TokioIo;
+use model::operations::{Effect, Lane};
 use model::{
     ApiError, KEY_HEADER, NodeConfig, ORIGIN_HEADER, PRINCIPAL_HEADER, Principal, RequestId, Role,
     STILL_WAITING_HEADER, WAITED_HEADER, limits,
@@ -25,7 +26,7 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::gateway::{REQUEST_ID, header_of};
-use crate::lanes::Lane;
+use crate::route;
 
 /// Calls in flight from one thread, in each lane. A tenant's further calls wait their turn behind its own.
 pub(crate) const MAX_CALLS: usize = 64;
@@ -107,7 +108,6 @@ impl Proxy {
         body: Bytes,
     ) -> Result<Response<Bytes>, ApiError> {
         let arrived = Instant::now();
-        let is_deletion = crate::route::is_deletion(request, &body);
         let mut outgoing = forwarded(request)?.map(|()| Full::new(body.clone()));
         let headers = outgoing.headers_mut();
         headers.insert(PRINCIPAL_HEADER, principal.to_string().try_into().expect("a principal is ASCII"));
@@ -115,9 +115,7 @@ impl Proxy {
         if !key.is_empty() {
             headers.insert(KEY_HEADER, key.try_into().expect("it came in a header"));
         }
-        if let Ok(claim) = sigv4::Claim::parse(request, jiff::Timestamp::now())
-            && let Some(service) = model::Service::named(claim.service)
-        {
+        if let Some(service) = route::service(request) {
             headers.insert(model::SERVICE_HEADER, http::HeaderValue::from_static(service.name));
         }
         // A load balancer may have ended the client's TLS. A client that lies about this spoils only its own links.
@@ -127,14 +125,10 @@ impl Proxy {
         headers.extend(origin.try_into().ok().map(|origin| (HeaderName::from_static(ORIGIN_HEADER), origin)));
         headers.insert(REQUEST_ID, header_of(request_id));
 
-        let header = |name| headers.get(name).and_then(|value| value.to_str().ok()).unwrap_or_default();
-        let lane = Lane::of(
-            request.method(),
-            request.path(),
-            header(model::SERVICE_HEADER),
-            header("x-amz-target"),
-            &body,
-        );
+        // Control refuses a call that has no row.
+        let operation = route::operation(request, &body);
+        let lane = operation.map_or(Lane::Catalog, |it| it.lane);
+        let is_deletion = operation.is_some_and(|it| it.effect == Effect::Removes);
         let turns = self.turns_of((principal, lane, is_deletion));
         // A tenant's rate slows its deletions down, and must not refuse those that wait behind them.
         let own_turn = if is_deletion { Some(turns.acquire().await) } else { None };

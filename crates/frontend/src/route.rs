@@ -1,6 +1,7 @@
 //! What a request asks for, from the same form of it that its signature covers.
 
 use http::Method;
+use model::operations::{Effect, Lane, Operation, is_rpc_path, operation_name};
 use model::{ApiError, FunctionName, Qualifier, SERVICES, Service, Target, TenantId, limits};
 use percent_encoding::percent_decode_str;
 use sigv4::{Claim, CodeLink, NormalizedRequest};
@@ -107,26 +108,26 @@ impl<'a> Route<'a> {
     }
 }
 
-/// False if a management call may change something.
-pub fn only_reads(request: &NormalizedRequest) -> bool {
-    let operation = amz_target(request).rsplit('.').next().filter(|_| request.path() == "/");
-    let reads = |name: &str| ["Get", "List", "Describe", "Filter"].iter().any(|verb| name.starts_with(verb));
-    request.method().is_safe() || operation.is_some_and(reads)
+/// The row of a management call in the table of operations. One whose form names it is found only with its `body`.
+pub fn operation(request: &NormalizedRequest, body: &[u8]) -> Option<Operation> {
+    if !is_rpc_path(request.path()) {
+        let operation = Operation::at(request.method(), request.path())?;
+        // Layers are merged into one zip.
+        let merges_layers = request.path().ends_with("/configuration")
+            && str::from_utf8(body).is_ok_and(|it| it.contains("\"Layers\""));
+        return Some(if merges_layers { Operation { lane: Lane::Code, ..operation } } else { operation });
+    }
+    Operation::named(service(request)?.name, operation_name(request.path(), amz_target(request), body))
 }
 
-/// It only picks the queue that the call waits in.
-pub fn is_deletion(request: &NormalizedRequest, body: &[u8]) -> bool {
-    /// No deletion needs a longer form.
-    const MAX_FORM_BYTES: usize = 16 << 10;
-    if request.path() != "/" {
-        return request.method() == http::Method::DELETE;
-    }
-    if let Some((_, operation)) = amz_target(request).rsplit_once('.') {
-        return model::is_deletion(operation);
-    }
-    let form = || serde_urlencoded::from_bytes::<Vec<(String, String)>>(body).unwrap_or_default();
-    body.len() <= MAX_FORM_BYTES
-        && form().iter().find(|(name, _)| name == "Action").is_some_and(|(_, it)| model::is_deletion(it))
+/// That which the request was signed for, unless it is Lambda.
+pub fn service(request: &NormalizedRequest) -> Option<Service> {
+    Service::named(Claim::parse(request, jiff::Timestamp::now()).ok()?.service)
+}
+
+/// False if a management call may change something.
+pub fn only_reads(request: &NormalizedRequest) -> bool {
+    operation(request, &[]).is_some_and(|it| it.effect == Effect::Reads)
 }
 
 pub fn amz_target(request: &NormalizedRequest) -> &str {

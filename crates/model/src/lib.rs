@@ -23,6 +23,7 @@ pub mod limits;
 mod log;
 mod mapping;
 mod network;
+pub mod operations;
 mod page;
 mod pass;
 mod policy;

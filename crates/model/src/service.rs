@@ -1,4 +1,4 @@
-//! The AWS services that the endpoint serves beside Lambda. `control/src/services.rs` has their handlers.
+//! The AWS services that the endpoint serves beside Lambda. [`crate::operations`] lists their calls.
 
 /// How a front-end tells control which service a call was signed for.
 pub const SERVICE_HEADER: &str = "x-lanternfish-service";
@@ -57,12 +57,4 @@ impl Service {
         self.roots.contains(&path.split('/').nth(1).unwrap_or_default())
             && (has_target(self) || !SERVICES.iter().any(has_target))
     }
-}
-
-/// Whether an operation only takes something away: data, a right or a trigger. It is treated as the method `DELETE` is in a
-/// service with paths: no rate or quota refuses it, and it does not wait behind other calls.
-pub fn is_deletion(operation: &str) -> bool {
-    ["Delete", "Deregister", "Detach", "Disable", "Remove", "Untag"]
-        .iter()
-        .any(|verb| operation.starts_with(verb))
 }

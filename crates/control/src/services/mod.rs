@@ -9,11 +9,12 @@ pub mod secrets;
 use std::sync::Arc;
 
 use axum::extract::{FromRequestParts, Request, State};
-use axum::http::Method;
+use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::response::Response;
 use axum::routing::post;
 use bytes::Bytes;
+use model::operations::{Operation, operation_name};
 
 use crate::caller::Caller;
 use crate::error::{Error, Result};
@@ -33,19 +34,18 @@ pub struct Call {
 }
 
 async fn serve(State(control): State<Arc<Control>>, request: Request) -> Result<Response> {
-    let (head, body) = request.into_parts();
+    let (mut head, body) = request.into_parts();
     let body = request::read(body, request::BODY_BYTES).await?;
-    let (operation, request_id) = (operation(&head, &body), header(&head, "x-amzn-requestid").to_owned());
-    let service = header(&head, model::SERVICE_HEADER);
-    access::check_operation(service, &operation)?;
-    // All of these calls are posted, so they are admitted by what they do.
-    let mut admitted_as = head.clone();
-    if model::is_deletion(&operation) {
-        admitted_as.method = Method::DELETE;
-    }
-    let caller = Caller::from_request_parts(&mut admitted_as, &control).await?;
+    let operation = operation_name(head.uri.path(), header(&head, "x-amz-target"), &body).to_owned();
+    let [service, request_id] =
+        [model::SERVICE_HEADER, "x-amzn-requestid"].map(|name| header(&head, name).to_owned());
+    access::admit(
+        &mut head,
+        Operation::named(&service, &operation).ok_or_else(|| unsupported(&service, &operation)),
+    )?;
+    let caller = Caller::from_request_parts(&mut head, &control).await?;
     let call = Call { caller, operation, request_id, body };
-    match service {
+    match service.as_str() {
         "iam" => iam::serve(call).await,
         "secretsmanager" => secrets::serve(call).await,
         "application-autoscaling" => crate::triggers::autoscaling::serve(call).await,
@@ -53,18 +53,18 @@ async fn serve(State(control): State<Arc<Control>>, request: Request) -> Result<
         "logs" => logs::cloudwatch::serve(call).await,
         "monitoring" => history::cloudwatch::serve(call, &head).await,
         "sts" => sts::serve(call),
-        other => Err(Error::unsupported(format!("the AWS service '{other}'"))),
+        other => Err(unsupported(other, &call.operation)),
     }
 }
 
-/// From the path of Smithy's RPC v2, the header of the JSON protocols, or the form of the query protocol.
-fn operation(head: &Parts, body: &[u8]) -> String {
-    let in_path = head.uri.path().rsplit_once("/operation/");
-    if let Some((_, operation)) = in_path.or(header(head, "x-amz-target").rsplit_once('.')) {
-        return operation.to_owned();
+fn unsupported(service: &str, operation: &str) -> Error {
+    match service {
+        "sts" => {
+            let message = "Of STS, Lanternfish Functions supports only GetCallerIdentity.";
+            Error::new(StatusCode::BAD_REQUEST, "InvalidAction", message)
+        }
+        _ => Error::unsupported(format!("the call '{operation:.100}' of the AWS service '{service}'")),
     }
-    let form: Vec<(String, String)> = serde_urlencoded::from_bytes(body).unwrap_or_default();
-    form.into_iter().find(|(name, _)| name == "Action").map(|(_, action)| action).unwrap_or_default()
 }
 
 fn header<'a>(head: &'a Parts, name: &str) -> &'a str {
