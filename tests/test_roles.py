@@ -40,8 +40,31 @@ def test_a_trust_policys_conditions_are_enforced_or_refused(tenant):
     tenant.deploy(Role=role("ours", "StringEquals", "aws:SourceAccount", account_of(tenant)))
     with refused(400, "InvalidParameterValueException", "trust policy"):
         tenant.deploy("other", Role=role("theirs", "StringEquals", "aws:SourceAccount", "123456789012"))
+    narrow = role("narrow", "ArnLike", "aws:SourceArn", "arn:aws:lambda:*:*:function:till")
+    tenant.deploy("till", Role=narrow)
+    with refused(400, "InvalidParameterValueException", "trust policy"):
+        tenant.deploy("other", Role=narrow)
     with pytest.raises(ClientError, match="can't enforce a Condition"):
-        role("narrow", "ArnLike", "aws:SourceArn", "arn:aws:lambda:*:*:function:till")
+        role("unknown", "StringEquals", "sts:ExternalId", "word")
+
+
+def test_narrowing_a_trust_policy_takes_the_role_from_other_functions(tenant):
+    source = """import boto3, botocore.exceptions
+def handler(*_):
+    try:
+        return boto3.client("lambda").invoke(FunctionName="till", InvocationType="DryRun")["StatusCode"]
+    except botocore.exceptions.ClientError as error:
+        return error.response["Error"]["Code"]
+"""
+    role, names = new_role(tenant, "shop", ("Allow", "*", "*")), ["till", "other"]
+    for name in names:
+        tenant.deploy(name, code=zip_of({"index.py": source}), Role=role, MemorySize=256)
+
+    condition = {"Condition": {"ArnLike": {"aws:SourceArn": "arn:aws:lambda:*:*:function:till"}}}
+    trust = json.dumps({"Statement": TRUST["Statement"] | condition})
+    tenant.connect("iam").update_assume_role_policy(RoleName="shop", PolicyDocument=trust)
+
+    assert [tenant.invoke(name).result for name in names] == [204, "AccessDeniedException"]
 
 
 def test_a_role_that_is_created_late_reaches_every_function(tenant):
@@ -87,3 +110,12 @@ def test_a_new_url_is_closed_until_a_permission_opens_it(tenant):
     url = tenant.client.create_function_url_config(**SAMPLE, AuthType="NONE")["FunctionUrl"]
 
     assert browse("GET", url).status == 403
+
+
+def test_a_call_that_is_not_in_the_table_of_operations_is_refused_though_a_handler_would_take_it(tenant):
+    tenant.deploy()
+
+    assert [tenant.http(method, "/2015-03-31/functions/sample").status for method in ("GET", "HEAD")] == [
+        200,
+        400,
+    ]

@@ -1,8 +1,12 @@
-"""A function's connections to a front-end end when that falls silent, and only then."""
+"""A function's connections to a front-end end when that falls silent or is cut off, and only then."""
 
+import threading
 from signal import SIGCONT, SIGSTOP
 
-from harness import eventually, zip_of
+import pytest
+from harness import eventually, returning, zip_of
+from harness.cluster import is_ready
+from harness.relay import relay
 
 CALLER = """
 import http.client, os, select
@@ -47,3 +51,27 @@ def test_only_the_connections_to_a_paused_frontend_are_reset(own_cluster):
         assert set(tenant.invoke(event="[call(it, 0) for it in still_open()]").result) == {"1"}
     finally:
         cluster.signal(cluster.node("frontend-1"), SIGCONT)
+
+
+@pytest.mark.parametrize(
+    ("role", "kind", "status"), [("placement", "RequestResponse", 200), ("nats", "Event", 202)]
+)
+def test_functions_leave_a_frontend_that_is_cut_off(own_cluster, role, kind, status):
+    cluster, is_whole = own_cluster("--workers", 1, "--partitions", 1), threading.Event()
+    is_whole.set()
+    relay(cluster, "frontend-1", role, *[lambda *_: is_whole.wait()] * 2)
+    source = f"""import boto3
+clients = [boto3.client("lambda") for _ in range(12)]
+handler = lambda *_: [it.invoke(FunctionName="mail", InvocationType="{kind}")["StatusCode"] for it in clients]
+"""
+    tenant, two_tries = cluster.new_tenant(), {"Variables": {"AWS_MAX_ATTEMPTS": "2"}}
+    tenant.deploy("mail", code=returning(1), Timeout=10)
+    tenant.deploy(code=zip_of({"index.py": source}), Timeout=100, MemorySize=512, Environment=two_tries)
+    assert tenant.invoke().result == [status] * 12
+
+    is_whole.clear()
+    try:
+        eventually(lambda: role == "nats" or not is_ready(cluster.node("frontend-1")))
+        assert tenant.invoke().result == [status] * 12
+    finally:
+        is_whole.set()

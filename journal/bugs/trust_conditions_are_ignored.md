@@ -6,9 +6,11 @@
 
 **Cause:** Conditions were thought to protect nothing here.
 
-**Fix:** `StringEquals` on `aws:SourceAccount` is enforced. Any other condition on Lambda or Scheduler is refused.
+**Fix:** Conditions that `aws:SourceAccount` or `aws:SourceArn` equals or is like a value are enforced, whenever the role is used. The source is the function, or a schedule's group. Any other condition on Lambda or Scheduler is refused.
+One that an earlier release stored is never met.
 
-**Test:** `test_a_trust_policys_conditions_are_enforced_or_refused`.
+**Tried:** At first only the account was enforced, and stored conditions went on being ignored, so that an upgrade would stop no function. That left them open, and refused modules with `aws:SourceArn`, which 0.3.0 had accepted.
 
-**Cost:** A module with `aws:SourceArn` in a trust policy no longer applies. A stored role with such a condition goes on ignoring it, so that an upgrade stops
-no function.
+**Test:** `test_a_trust_policys_conditions_are_enforced_or_refused` and the next, and `a_stored_trust_policy_counts_only_if_its_conditions_are_known_to_be_met` in `iam`.
+
+**Cost:** After an upgrade, a role whose trust has another kind of condition, or an ARN from AWS, allows nothing until that is mended. Its functions still run.

@@ -310,6 +310,9 @@ impl Attempt<'_> {
         let Services { config, invoker, mirror, .. } = &*self.processor.services;
         let catalog = mirror.current_for(*tenant, |home| invoker.account_revision(home, *tenant)).await;
         let arn = model::function_arn(&config.topology.region, *tenant, function, qualifier.as_ref());
+        let source_arn =
+            &model::unqualified_arn(&config.topology.region, *tenant, &self.event.target.function);
+        let role = iam::Assumed { role_arn: role, source_arn };
         catalog.accounts.get(tenant).is_some_and(|account| iam::role_allows(account, role, iam::INVOKE, &arn))
     }
 

@@ -3,7 +3,6 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use catalog::Mirror;
@@ -17,9 +16,6 @@ use crate::links::Links;
 const CATCH_UP_WITHIN: Duration = Duration::from_millis(1500);
 /// Long enough for a partition to get a new owner.
 const PROVE_WITHIN: Duration = Duration::from_secs(3);
-
-/// Shared by all threads, as the mirror is.
-static HAS_FAILED_CALL: AtomicBool = AtomicBool::new(false);
 
 pub struct Directory {
     mirror: Mirror,
@@ -63,18 +59,6 @@ impl Directory {
             host.clone_into(&mut self.unowned_host.borrow_mut());
         }
         is_owned
-    }
-
-    /// Call this when a function's call gets 503. Returns [`Self::seems_behind`].
-    pub fn note_failed_call(&self) -> bool {
-        HAS_FAILED_CALL.store(true, Ordering::Relaxed);
-        self.seems_behind()
-    }
-
-    /// Whether etcd is out of reach, and a function's call has failed here since it was last found in reach.
-    pub fn seems_behind(&self) -> bool {
-        let is_cut_off = !self.mirror.reaches_etcd();
-        HAS_FAILED_CALL.fetch_and(is_cut_off, Ordering::Relaxed) && is_cut_off
     }
 
     /// Has every change to the tenant's account that was acknowledged before this call, by the word of its owner or of etcd.

@@ -31,6 +31,7 @@ pub struct RightsLookup<'a> {
     pub directory: &'a Directory,
     pub links: &'a Links,
     pub turns: &'a Turns,
+    pub region: &'a str,
 }
 
 impl RightsLookup<'_> {
@@ -85,7 +86,8 @@ impl RightsLookup<'_> {
             return Err(ApiError::forbidden(InvokeError::TenantSuspended));
         }
         let turn = self.turns.borrow_mut().entry(self.caller.tenant).or_default().clone();
-        Ok(Rights { account, caller: self.caller.clone(), turn, is_current: true })
+        let source_arn = model::unqualified_arn(self.region, self.caller.tenant, &self.caller.name);
+        Ok(Rights { account, caller: self.caller.clone(), source_arn, turn, is_current: true })
     }
 }
 
@@ -102,6 +104,7 @@ fn unsure() -> ApiError {
 pub struct Rights {
     pub account: Arc<Account>,
     caller: CallingFunction,
+    source_arn: String,
     turn: Arc<Mutex<()>>,
     /// Otherwise a refusal may be wrong, so the caller is told to retry.
     is_current: bool,
@@ -143,13 +146,14 @@ impl Rights {
     /// Whether an IAM action is allowed both to the code as it was deployed, and to its version as it is now. So a change
     /// takes rights from running code, and gives it none.
     pub fn may(&self, action: &str, resource: &str) -> bool {
-        let Self { account, caller, .. } = self;
+        let Self { account, caller, source_arn, .. } = self;
         let is_in_boundary = |boundary: &FunctionPatterns| {
             action == iam::INVOKE
                 && FunctionName::parse(resource).is_some_and(|callee| boundary.covers(callee.name))
         };
         let allows = |role: &str, boundary: &Option<FunctionPatterns>| {
-            boundary.iter().all(is_in_boundary) && iam::role_allows(account, role, action, resource)
+            boundary.iter().all(is_in_boundary)
+                && iam::role_allows(account, iam::Assumed { role_arn: role, source_arn }, action, resource)
         };
         let is_allowed_now = match self.version() {
             Some(version) => allows(&version.role, &version.integrations.boundary),

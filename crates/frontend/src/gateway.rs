@@ -28,6 +28,7 @@ use crate::invoke::{self, Invokes, Order, Sender};
 use crate::links::Links;
 use crate::proxy::Proxy;
 use crate::route::{self, Route};
+use crate::steering::{self, Steering};
 use crate::streaming::{STREAM_BYTES, StreamBody, event_stream};
 use crate::url::{self, Urls};
 use crate::{calling_function, error, foreign_errors, function_secrets};
@@ -44,6 +45,7 @@ pub struct Gateway {
     pub memory: Rc<Memory>,
     stalls: Rc<Stalls>,
     pub(crate) directory: Directory,
+    pub(crate) steering: Steering,
     pub(crate) keys: Keys,
     invokes: Invokes,
     rights_turns: Turns,
@@ -65,6 +67,7 @@ impl Gateway {
             trusted_proxies: config.settings.frontend_trusted_proxies.clone(),
             memory: Memory::new(config.settings.frontend_thread_memory_mb << 20),
             stalls: watch_stalls(),
+            steering: Steering::new(mirror.clone(), &config.topology),
             directory: Directory::new(mirror),
             keys: Keys::new(&config.topology.region),
             invokes: Invokes::new(config, Links::new(config, &identity, link_thread), events),
@@ -123,12 +126,10 @@ impl Gateway {
                 return Ok(response.map(|start| Download::streamed(start, stream, connection, memory)));
             }
         };
-        if response.status() == StatusCode::SERVICE_UNAVAILABLE
-            && connection.function.get().is_some()
-            && self.directory.note_failed_call()
-        {
-            // The function's SDK would retry on this connection, and another front-end may do better.
-            connection.is_leaving.set(true);
+        if response.status() == StatusCode::SERVICE_UNAVAILABLE && connection.function.get().is_some() {
+            steering::note_failed_call();
+            // The function's SDK would retry on this connection.
+            connection.is_leaving.update(|it| it || self.steering.is_cut_off());
         }
         if drops_body && !response.body().is_empty() {
             let length = std::mem::take(response.body_mut()).len();
@@ -280,7 +281,7 @@ impl Gateway {
         let (body, _) = upload.read(route.body_limit().min(model::limits::SYNC_REQUEST_BYTES)).await?;
         let region = &self.keys.region;
         let Self { directory, invokes, rights_turns: turns, .. } = self;
-        let lookup = RightsLookup { caller: function, directory, links: &invokes.invoker, turns };
+        let lookup = RightsLookup { caller: function, directory, links: &invokes.invoker, turns, region };
         if let Some(operation) = function_secrets::operation(request) {
             let answer = async {
                 function_secrets::serve(lookup.for_secrets().await?, region, operation, &body).await

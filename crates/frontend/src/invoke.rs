@@ -267,7 +267,10 @@ impl Invokes {
                 ApiError::throttled(error)
             }
             AcceptError::TooLarge => ApiError::too_large(limits::ASYNC_REQUEST_BYTES),
-            AcceptError::NotStored => ApiError::unavailable(error),
+            AcceptError::NotStored => {
+                crate::steering::note_unstored_event();
+                ApiError::unavailable(error)
+            }
         })?;
         Ok(empty(StatusCode::ACCEPTED))
     }

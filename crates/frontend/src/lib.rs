@@ -25,6 +25,7 @@ pub mod proxy;
 mod relays;
 pub mod route;
 mod server;
+mod steering;
 mod streaming;
 mod timing;
 mod tls;

@@ -19,8 +19,8 @@ use crate::protocols::Protocols;
 use crate::{calling_function, relays};
 
 const TLS_HANDSHAKE_RECORD: u8 = 0x16;
-/// A front-end that seems behind keeps a worker waiting this long, by when that has tried another. If none is better, it still serves.
-const DELAY_WHILE_BEHIND: std::time::Duration = std::time::Duration::from_millis(500);
+/// A front-end that is cut off keeps a worker waiting this long, by when that has tried another. If none is better, it still serves.
+const DELAY_WHILE_CUT_OFF: std::time::Duration = std::time::Duration::from_millis(500);
 
 /// Returns when no more connections can arrive, and the last has had its answers.
 pub async fn serve(gateway: Rc<Gateway>, mut arrivals: AcceptQueue, max_connections: usize) {
@@ -28,7 +28,7 @@ pub async fn serve(gateway: Rc<Gateway>, mut arrivals: AcceptQueue, max_connecti
     let http = Rc::new(Protocols::new(gateway.clone()));
     let mut connections = Connections::new(max_connections);
     let open = metrics::gauge!("lanternfish_frontend_connections");
-    let mut in_this_iteration = 0;
+    let (mut in_this_iteration, mut lacked_owners) = (0, true);
     let mut memory_check = interval(MEMORY_CHECK_INTERVAL);
     memory_check.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let holder_of = |key_id: &str| gateway.directory.catalog().keys.get(key_id).map(|key| key.holder);
@@ -37,6 +37,11 @@ pub async fn serve(gateway: Rc<Gateway>, mut arrivals: AcceptQueue, max_connecti
             biased;
             _ = memory_check.tick() => {
                 connections.evict_hoarders(&gateway.memory);
+                // An invoke would wait here for its whole timeout. Connections that come all the same have found no better front-end.
+                let lacks_owners = gateway.steering.lacks_owners();
+                if !std::mem::replace(&mut lacked_owners, lacks_owners) && lacks_owners {
+                    connections.dismiss_functions();
+                }
                 continue;
             }
             arrival = arrivals.next(holder_of) => match arrival {
@@ -93,8 +98,8 @@ async fn greet(
     read_timeout(HANDSHAKE_TIMEOUT, socket.peek(&mut first)).await?;
     if first == [wire::SHARED_PORT_MARK] {
         return Box::pin(async {
-            if gateway.directory.seems_behind() {
-                tokio::time::sleep(DELAY_WHILE_BEHIND).await;
+            if gateway.steering.is_cut_off() {
+                tokio::time::sleep(DELAY_WHILE_CUT_OFF).await;
             }
             let handshake = connection.handshake(calling_function::accept(gateway.identity.clone(), socket));
             let (function, stream) = read_timeout(HANDSHAKE_TIMEOUT, handshake).await?;

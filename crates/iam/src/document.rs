@@ -137,20 +137,55 @@ pub fn check_trust_policy(text: &str) -> Result<(), ApiError> {
             return Err(unenforceable("a Deny in a trust policy"));
         }
         let is_ours = [crate::LAMBDA, crate::SCHEDULER].iter().any(|service| statement.lets_assume(service));
-        if is_ours && statement.source_accounts().any(|accounts| accounts.is_none()) {
+        if is_ours && statement.conditions().any(|it| it.is_none()) {
             return Err(unenforceable(
-                "a Condition in a trust policy, other than StringEquals on aws:SourceAccount",
+                "a Condition in a trust policy, other than that aws:SourceAccount or aws:SourceArn equals or is like a value",
             ));
         }
     }
     Ok(())
 }
 
-/// A policy that an earlier release stored may have conditions that [`check_trust_policy`] refuses. Those are passed over.
-pub fn trusts(text: &str, service: &str, account: TenantId) -> bool {
-    let is_met = |accounts: Texts| accounts.all().contains(&account.to_string());
+/// A policy that an earlier release stored may have conditions that [`check_trust_policy`] refuses. Those are never met.
+pub fn trusts(text: &str, service: &str, account: TenantId, source_arn: &str) -> bool {
+    let account = account.to_string();
+    let is_met = |condition: Condition| {
+        let actual = if condition.is_on_arn { source_arn } else { &account };
+        let text = Text::new(actual);
+        condition
+            .values
+            .all()
+            .iter()
+            .any(|it| if condition.has_wildcards { text.fits(it) } else { it == actual })
+    };
     let statements = statements(text).unwrap_or_default();
-    statements.iter().any(|it| it.lets_assume(service) && it.source_accounts().flatten().all(is_met))
+    statements.iter().any(|it| it.lets_assume(service) && it.conditions().all(|it| it.is_some_and(is_met)))
+}
+
+/// One of a trust policy's.
+struct Condition {
+    /// Otherwise it is on the account.
+    is_on_arn: bool,
+    has_wildcards: bool,
+    values: Texts,
+}
+
+impl Condition {
+    fn parse(operator: &str, key: &str, values: &Value) -> Option<Self> {
+        // Each key always has one value, so these qualifiers change nothing.
+        let operator = operator.trim_start_matches("ForAnyValue:").trim_start_matches("ForAllValues:");
+        let has_wildcards = match operator.trim_end_matches("IfExists") {
+            "StringEquals" => false,
+            "StringLike" | "ArnEquals" | "ArnLike" => true,
+            _ => return None,
+        };
+        let is_on_arn = match key.to_ascii_lowercase().as_str() {
+            "aws:sourceaccount" => false,
+            "aws:sourcearn" => true,
+            _ => return None,
+        };
+        Some(Self { is_on_arn, has_wildcards, values: Texts::deserialize(values).ok()? })
+    }
 }
 
 impl Statement {
@@ -166,13 +201,13 @@ impl Statement {
             })
     }
 
-    /// For each condition, the accounts that it admits, or `None` if it is about something else.
-    fn source_accounts(&self) -> impl Iterator<Item = Option<Texts>> {
-        self.condition.iter().flat_map(|(operator, tests)| {
-            tests.as_object().into_iter().flatten().map(move |(key, values)| {
-                let is_known = operator == "StringEquals" && key.eq_ignore_ascii_case("aws:SourceAccount");
-                Texts::deserialize(values).ok().filter(|_| is_known)
-            })
+    /// `None` for each that can't be enforced.
+    fn conditions(&self) -> impl Iterator<Item = Option<Condition>> {
+        self.condition.iter().flat_map(|(operator, tests)| match tests.as_object() {
+            Some(tests) => {
+                tests.iter().map(|(key, values)| Condition::parse(operator, key, values)).collect()
+            }
+            None => vec![None],
         })
     }
 }

@@ -26,19 +26,27 @@ const SCHEDULER: &str = "scheduler.amazonaws.com";
 /// No account has this ID.
 const NO_ROLE: &str = "arn:aws:iam::000000000000:role/";
 
-/// For a function's role.
-pub fn role_allows(account: &Account, role_arn: &str, action: &str, resource: &str) -> bool {
-    allows(account, role_arn, LAMBDA, action, resource)
+/// A role, as one function or schedule uses it.
+#[derive(Clone, Copy)]
+pub struct Assumed<'a> {
+    pub role_arn: &'a str,
+    /// The function's without a qualifier, or that of the schedule's group.
+    pub source_arn: &'a str,
 }
 
-pub fn schedule_may_invoke(account: &Account, role_arn: &str, function_arn: &str) -> bool {
-    allows(account, role_arn, SCHEDULER, INVOKE, function_arn)
+/// For a function's role.
+pub fn role_allows(account: &Account, assumed: Assumed, action: &str, resource: &str) -> bool {
+    allows(account, assumed, LAMBDA, action, resource)
+}
+
+pub fn schedule_may_invoke(account: &Account, assumed: Assumed, function_arn: &str) -> bool {
+    allows(account, assumed, SCHEDULER, INVOKE, function_arn)
 }
 
 /// As on AWS, it takes trust in the service, an allow and no deny. A role that the account has not created may invoke, and do
 /// nothing else.
-fn allows(account: &Account, role_arn: &str, service: &str, action: &str, resource: &str) -> bool {
-    let Some(role) = role_with_arn(account, role_arn) else { return action == INVOKE };
+fn allows(account: &Account, assumed: Assumed, service: &str, action: &str, resource: &str) -> bool {
+    let Some(role) = role_with_arn(account, assumed.role_arn) else { return action == INVOKE };
     let resource = Text::new(resource);
     let applies = |rule: &&PolicyRule| {
         rule.actions.iter().any(|it| it == action)
@@ -51,7 +59,7 @@ fn allows(account: &Account, role_arn: &str, service: &str, action: &str, resour
     let attached = role.attached.iter().filter_map(|arn| document_of(account, arn));
     allow(&mut role.inline.values().chain(attached))
         && role.boundary.iter().all(|arn| allow(&mut document_of(account, arn).into_iter()))
-        && document::trusts(&role.trust_policy, service, account.tenant.id)
+        && document::trusts(&role.trust_policy, service, account.tenant.id, assumed.source_arn)
 }
 
 /// How much of a role's policies one decision may have to read. The time that it takes is in proportion.
@@ -82,13 +90,18 @@ pub fn check_exists(account: &Account, role_arn: &str) -> Result<(), ApiError> {
 }
 
 /// Fails if the account has created this role, and `service` may not assume it.
-pub fn check_trusts(account: &Account, role_arn: &str, service: &str) -> Result<(), ApiError> {
-    let trusts = |role: &IamRole| document::trusts(&role.trust_policy, service, account.tenant.id);
+pub fn check_trusts(
+    account: &Account,
+    Assumed { role_arn, source_arn }: Assumed,
+    service: &str,
+) -> Result<(), ApiError> {
+    let trusts =
+        |role: &IamRole| document::trusts(&role.trust_policy, service, account.tenant.id, source_arn);
     if role_with_arn(account, role_arn).is_none_or(trusts) {
         return Ok(());
     }
     Err(ApiError::invalid(format!(
-        "The role {role_arn} has been deleted, or its trust policy does not name {service}."
+        "The role {role_arn} has been deleted, or its trust policy does not let {service} assume it for {source_arn}."
     )))
 }
 

@@ -7,6 +7,9 @@ const ROLE: &str = "arn:aws:iam::000000000007:role/Till";
 const CARD: &str = "arn:aws:secretsmanager:us-east-1:000000000007:secret:shop/card-Ab12Cd";
 const MAIL: &str = "arn:aws:lambda:us-east-1:000000000007:function:mail";
 
+const TILL: Assumed =
+    Assumed { role_arn: ROLE, source_arn: "arn:aws:lambda:local-1:000000000007:function:till" };
+
 fn call(account: &mut Account, name: &str, fields: &[(&str, &str)]) -> Result<Value, &'static str> {
     let fields = [("RoleName", "Till"), ("PolicyName", "p")].iter().chain(fields);
     let form = Form {
@@ -35,7 +38,7 @@ fn with_role(statements: Value) -> Result<Account, &'static str> {
 }
 
 fn rights(account: &Account) -> [bool; 2] {
-    [role_allows(account, ROLE, GET_SECRET, CARD), role_allows(account, ROLE, INVOKE, MAIL)]
+    [role_allows(account, TILL, GET_SECRET, CARD), role_allows(account, TILL, INVOKE, MAIL)]
 }
 
 #[test]
@@ -127,6 +130,24 @@ fn a_role_serves_only_the_services_that_may_assume_it() {
         (SCHEDULER, "sts:AssumeRole", (false, true)),
     ] {
         call(&mut account, "UpdateAssumeRolePolicy", &[("PolicyDocument", &trust(service, action))]).unwrap();
-        assert_eq!((rights(&account)[1], schedule_may_invoke(&account, ROLE, MAIL)), expected);
+        assert_eq!((rights(&account)[1], schedule_may_invoke(&account, TILL, MAIL)), expected);
+    }
+}
+
+#[test]
+fn a_stored_trust_policy_counts_only_if_its_conditions_are_known_to_be_met() {
+    let mut account = with_role(json!({ "Effect": "Allow", "Action": "*", "Resource": "*" })).unwrap();
+    for (condition, is_met) in [
+        (json!({ "ArnLike": { "aws:SourceArn": "arn:aws:lambda:*:function:t*" } }), true),
+        (json!({ "ArnLike": { "aws:SourceArn": "arn:aws:lambda:*:function:other" } }), false),
+        (json!({ "StringEquals": { "aws:SourceArn": "*" } }), false),
+        (json!({ "StringEquals": { "sts:ExternalId": "word" } }), false),
+        (json!({ "Bool": true }), false),
+    ] {
+        let mut policy: Value = serde_json::from_str(&trust(LAMBDA, "sts:AssumeRole")).unwrap();
+        policy["Statement"]["Condition"] = condition;
+        let role = account.resource::<IamRole>("till").unwrap().clone();
+        account.put_resource("till", IamRole { trust_policy: policy.to_string(), ..role });
+        assert_eq!(rights(&account), [is_met; 2], "{policy}");
     }
 }

@@ -73,19 +73,19 @@ impl Credentials {
         let qualifier = mapping.function.qualifier.as_ref().unwrap_or(&Qualifier::LATEST);
         let function = account.functions.get(&mapping.function.function);
         let version = function.and_then(|function| function.resolve(qualifier, u32::MAX));
-        let role = &version.context(model::InvokeError::NotFound)?.role;
+        let version = version.context(model::InvokeError::NotFound)?;
         let mut credentials = Self::default();
         for (&kind, arn) in &mapping.access {
             match kind {
                 BrokerAccess::VirtualHost => {}
                 BrokerAccess::ServerRootCaCertificate => {
-                    credentials.root = Some(read(account, role, arn, "certificate")?);
+                    credentials.root = Some(read(account, version, arn, "certificate")?);
                 }
                 BrokerAccess::ClientCertificateTlsAuth => {
-                    credentials.client = Some(read(account, role, arn, "certificate and privateKey")?);
+                    credentials.client = Some(read(account, version, arn, "certificate and privateKey")?);
                 }
                 _ if credentials.login.is_some() => bail!("there may be only one kind of login"),
-                _ => credentials.login = Some((kind, read(account, role, arn, "username and password")?)),
+                _ => credentials.login = Some((kind, read(account, version, arn, "username and password")?)),
             }
         }
         Ok(credentials)
@@ -134,12 +134,21 @@ impl Credentials {
 }
 
 /// serde's message could quote the secret, so it is not passed on.
-fn read<T: DeserializeOwned>(account: &Account, role: &str, arn: &str, fields: &str) -> Result<T> {
+fn read<T: DeserializeOwned>(
+    account: &Account,
+    version: &model::Version,
+    arn: &str,
+    fields: &str,
+) -> Result<T> {
     let text =
         secrets::current_text(account, arn).with_context(|| format!("the secret {arn} does not exist"))?;
+    let role = &version.role;
     // Policies name the whole ARN, and a mapping may leave out its end.
-    let may_read = secrets::find(account, arn)
-        .is_some_and(|it| iam::role_allows(account, role, iam::GET_SECRET, &it.arn));
+    let may_read = secrets::find(account, arn).is_some_and(|it| {
+        let region = it.arn.split(':').nth(3).unwrap_or_default();
+        let source_arn = &model::unqualified_arn(region, version.tenant, &version.function_name);
+        iam::role_allows(account, iam::Assumed { role_arn: role, source_arn }, iam::GET_SECRET, &it.arn)
+    });
     ensure!(may_read, "the function's role {role} does not allow secretsmanager:GetSecretValue on {arn}");
     serde_json::from_str(text).map_err(|_| anyhow!("the secret {arn} must be JSON with {fields}"))
 }

@@ -67,6 +67,14 @@ pub fn function_arn(
     }
 }
 
+pub fn unqualified_arn(region: &str, tenant: TenantId, function: &str) -> String {
+    function_arn(region, tenant, function, None::<&str>)
+}
+
+pub fn schedule_group_arn(region: &str, tenant: TenantId, name: &str) -> String {
+    format!("arn:aws:scheduler:{region}:{tenant}:schedule-group/{name}")
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -67,9 +67,16 @@ impl Tick {
         };
         let Destination { function, qualifier } = &target.function;
         let arn = model::function_arn(region, self.account.tenant.id, function, qualifier.as_ref());
-        (!iam::schedule_may_invoke(&self.account, role, &arn)).then(|| {
-            format!("the role {role} does not allow {} on {arn}, or does not trust Scheduler", iam::INVOKE)
-        })
+        let group = self.key.split('/').nth(1).unwrap_or_default();
+        let source_arn = &model::schedule_group_arn(region, self.account.tenant.id, group);
+        (!iam::schedule_may_invoke(&self.account, iam::Assumed { role_arn: role, source_arn }, &arn)).then(
+            || {
+                format!(
+                    "the role {role} does not allow {} on {arn}, or does not trust Scheduler",
+                    iam::INVOKE
+                )
+            },
+        )
     }
 
     pub fn offers(&self, region: &str) -> Vec<Offer> {

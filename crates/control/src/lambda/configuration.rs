@@ -100,7 +100,11 @@ impl Settings {
             iam::check_exists(account, &version.role)?;
         }
         if let Some(role) = &self.role {
-            iam::check_trusts(account, role, iam::LAMBDA)?;
+            iam::check_trusts(
+                account,
+                iam::Assumed { role_arn: role, source_arn: &named.unqualified_arn() },
+                iam::LAMBDA,
+            )?;
         }
         Arc::make_mut(&mut version.integrations).has_created_role = iam::is_created(account, &version.role);
         if let Some(target) = self.integrations.dead_letter_target(named, account, &version.role)? {

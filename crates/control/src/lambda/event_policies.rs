@@ -83,7 +83,7 @@ async fn save(
         for (wanted, field) in [(on_success, &mut policy.on_success), (on_failure, &mut policy.on_failure)] {
             if let Some(Wanted { destination: arn }) = wanted {
                 *field = (!arn.is_empty()).then(|| destination(named, account, arn)).transpose()?;
-                field.iter().try_for_each(|_| check_role(account, ("function", &role), arn))?;
+                field.iter().try_for_each(|_| check_role(named, account, ("function", &role), arn))?;
             }
         }
         policy.modified_unix_ms = unix_ms();
@@ -97,8 +97,18 @@ async fn save(
 }
 
 /// Terraform tries again on these words, as the policy may be on its way. `adjective` is the one that it expects of this call.
-pub fn check_role(account: &Account, (adjective, role): (&str, &str), destination: &str) -> Result<()> {
-    if iam::role_allows(account, role, iam::INVOKE, destination) {
+pub fn check_role(
+    named: &Named,
+    account: &Account,
+    (adjective, role): (&str, &str),
+    destination: &str,
+) -> Result<()> {
+    if iam::role_allows(
+        account,
+        iam::Assumed { role_arn: role, source_arn: &named.unqualified_arn() },
+        iam::INVOKE,
+        destination,
+    ) {
         return Ok(());
     }
     Err(Error::invalid(format!(

@@ -40,7 +40,7 @@ impl Wanted {
         let target = |config: &DeadLetters| match config.target_arn.as_deref().unwrap_or_default() {
             "" => Ok(None),
             arn if arn.starts_with("arn:aws:lambda:") => {
-                check_role(account, ("provided", role), arn)?;
+                check_role(named, account, ("provided", role), arn)?;
                 destination(named, account, arn).map(Some)
             }
             arn => Err(Error::invalid(format!(

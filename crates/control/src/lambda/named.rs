@@ -83,6 +83,10 @@ impl Named {
         model::function_arn(self.caller.region(), self.caller.id, &self.name, self.qualifier.as_ref())
     }
 
+    pub fn unqualified_arn(&self) -> String {
+        model::unqualified_arn(self.caller.region(), self.caller.id, &self.name)
+    }
+
     pub fn arn_of(&self, qualifier: impl Display) -> String {
         model::function_arn(self.caller.region(), self.caller.id, &self.name, Some(qualifier))
     }

@@ -149,7 +149,7 @@ fn describe(caller: &Caller, name: &str, group: &ScheduleGroup) -> Value {
 }
 
 fn arn(caller: &Caller, name: &str) -> String {
-    format!("arn:aws:scheduler:{}:{}:schedule-group/{name}", caller.region(), caller.id)
+    model::schedule_group_arn(caller.region(), caller.id, name)
 }
 
 fn name_in<'a>(caller: &Caller, group_arn: &'a str) -> Result<&'a str> {

@@ -273,6 +273,10 @@ impl Connections {
         self.all_closed().await;
     }
 
+    pub fn dismiss_functions(&self) {
+        self.all.iter().filter(|it| it.function.get().is_some()).for_each(|it| it.ask_to_close());
+    }
+
     async fn all_closed(&mut self) {
         while !self.all.is_empty() {
             sleep(Duration::from_millis(10)).await;
