@@ -217,6 +217,19 @@ def test_what_is_read_back_after_a_change_in_doubt_stays_true(own_cluster):
     assert tenant.client.get_function_configuration(**SAMPLE)["Description"] == "old"
 
 
+def test_so_does_what_the_consoles_overview_shows(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    commit = HeldCommit(cluster)
+    tenant = cluster.new_tenant()
+    tenant.deploy(Timeout=7, Environment={"Variables": {"ENLARGES_THE_COMMIT": "x" * 3000}})
+
+    commit.leave_in_doubt(tenant.client.update_function_configuration, **SAMPLE, Timeout=8)
+    assert tenant.http("GET", "/lanternfish/v1/account").json()["functions"][0]["timeout_s"] == 7
+    commit.deliver()
+
+    assert tenant.client.get_function_configuration(**SAMPLE)["Timeout"] == 7
+
+
 def before_each_message_to_control(cluster, act):
     """Those of frontend-0. One of them says that the client still waits, between a change's announcement and its commit."""
     is_armed = threading.Event()

@@ -193,6 +193,20 @@ def test_as_the_catalog_fills_the_largest_tenants_are_stopped_first(start):
     assert_unharmed(neighbour)
 
 
+def test_no_number_of_tenants_takes_anothers_share_of_the_catalog(start):
+    cluster, _, neighbour = start(catalog_mb=1)
+    hogs = [cluster.new_tenant().connect("secretsmanager") for _ in range(12)]
+
+    for hog in hogs:
+        with contextlib.suppress(ClientError):
+            for number in itertools.count():
+                hog.create_secret(Name=f"s{number}", SecretString="x" * 4000)
+        # Control measures the catalog once a second.
+        time.sleep(1.2)
+
+    neighbour.connect("secretsmanager").create_secret(Name="card", SecretString="x" * 14_000)
+
+
 def test_a_functions_record_cannot_outgrow_what_etcd_accepts(start):
     _, hog, neighbour = start(change_kb_per_tenant_per_s=10_000)
     # In JSON, each of these characters takes six bytes.

@@ -72,8 +72,20 @@ impl Caller {
         self.account_in(&*self.settled_catalog().await?).cloned()
     }
 
+    /// See [`Control::recent_catalog`].
+    pub async fn recent_account(&self, is_relevant: impl Fn(Principal) -> bool) -> Result<Arc<Account>> {
+        match self.control.recent_catalog(is_relevant).await.accounts.get(&self.id) {
+            Some(account) => Ok(account.clone()),
+            None => self.account().await,
+        }
+    }
+
     pub async fn settled_catalog(&self) -> Result<Arc<Catalog>> {
-        self.control.settled_catalog(|subject| subject == Principal::Tenant(self.id)).await
+        self.control.settled_catalog(|subject| self.is(subject)).await
+    }
+
+    pub fn is(&self, subject: Principal) -> bool {
+        subject == Principal::Tenant(self.id)
     }
 
     /// Saves what `edit` makes of the account, and returns once new invokes see it (rule 9).

@@ -39,10 +39,7 @@ async fn account(State(control): State<Arc<Control>>, mut request: Parts) -> Res
     let Principal::Tenant(id) = principal(&request)? else { return Ok(Json(json!({ "operator": true }))) };
     let caller = Caller::from_request_parts(&mut request, &control).await?;
     caller.check_key().await?;
-    let account = match control.mirror.catalog().accounts.get(&id) {
-        Some(account) => account.clone(),
-        None => caller.account().await?,
-    };
+    let account = caller.recent_account(|subject| caller.is(subject)).await?;
     let describe = |function: &Arc<Function>| {
         json!({
             "name": function.name,

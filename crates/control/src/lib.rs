@@ -8,6 +8,7 @@ mod access;
 mod bodies;
 mod bucket_health;
 mod caller;
+mod catalog_share;
 mod compile;
 mod console;
 mod cpu_share;
@@ -58,6 +59,8 @@ const SEND_COMMIT_WITHIN: Duration = Duration::from_secs(8);
 /// How long a read waits for a change that has been announced, before it cancels it. The commit follows by one round trip
 /// to etcd, and this is the longest that we allow one. With less, frequent reads would cancel a slow node's every try.
 const COMMIT_HEAD_START: Duration = Duration::from_secs(3);
+const CATCH_UP_WITHIN: Duration = Duration::from_millis(100);
+const CANCEL_WITHIN: Duration = Duration::from_secs(3);
 /// Each takes a thread, and memory for a zip.
 const UPLOADS_AT_ONCE: usize = 8;
 /// A call with more than these bytes takes up to three times as much memory, until its zip is stored.
@@ -227,6 +230,15 @@ impl Control {
             self.etcd.cancel(subject, announced).await.map_err(out_of_reach)?;
         }
         self.catalog().await
+    }
+
+    /// As [`Self::settled_catalog`] while etcd answers promptly. Otherwise the last snapshot, for a read that must work without it.
+    async fn recent_catalog(&self, is_relevant: impl Fn(Principal) -> bool) -> Arc<Catalog> {
+        _ = timeout(CATCH_UP_WITHIN, self.mirror.catch_up()).await;
+        if self.mirror.reaches_etcd() && self.mirror.catalog().intents.keys().any(|it| is_relevant(*it)) {
+            _ = timeout(COMMIT_HEAD_START + CANCEL_WITHIN, self.settled_catalog(is_relevant)).await;
+        }
+        self.mirror.catalog()
     }
 
     /// Commits what `plan` makes of the newest catalog, and plans again whenever it loses a race. A client's change is

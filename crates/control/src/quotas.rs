@@ -16,6 +16,7 @@ use fairness::DynamicThreshold;
 use model::{Account, Catalog, Code, Generations, QuotaUsage, RateUsage, Settings};
 use wire::unix_ms;
 
+use crate::catalog_share;
 use crate::error::{Error, Result, within_quota};
 
 /// In one account. Every node that mirrors the catalog holds them all in memory.
@@ -28,11 +29,7 @@ const BYTES_PER_CHANGE: u64 = 1024;
 const VERSIONS_PER_EXTRA_CHANGE: usize = 1000;
 /// Quotas may add up to more than the catalog or a folder bucket's disk can hold. So a tenant may also hold only a part of their free
 /// space. As they fill, the largest tenants are stopped first, and each leaves room for smaller ones.
-const TENANT_PART: DynamicThreshold = DynamicThreshold::ratio(1, 4);
-/// Enough tenants at their bounds would still leave no room for anybody. So this share of the catalog is reserved for accounts
-/// of up to `SMALL_ACCOUNT_BYTES`.
-const CATALOG_RESERVE_DIVISOR: u64 = 8;
-const SMALL_ACCOUNT_BYTES: u64 = 256 << 10;
+pub const TENANT_PART: DynamicThreshold = DynamicThreshold::ratio(1, 4);
 const CATALOG_MEASURE_INTERVAL: Duration = Duration::from_secs(1);
 /// A deletion holds one of a front-end's connections to control while it is slowed down.
 const MAX_DELETION_DELAY: Duration = Duration::from_secs(1);
@@ -40,8 +37,8 @@ const MAX_DELETION_DELAY: Duration = Duration::from_secs(1);
 pub struct Quotas {
     settings: Settings,
     bucket: Bucket,
-    /// Of all tenants together, as of a moment ago.
-    catalog_bytes: AtomicU64,
+    /// For each tenant, as of a moment ago.
+    catalog_limit: AtomicU64,
 }
 
 /// How the quotas apply to a call.
@@ -63,7 +60,7 @@ pub struct Metered {
 
 impl Quotas {
     pub fn new(settings: Settings, bucket: Bucket) -> Self {
-        Self { settings, bucket, catalog_bytes: AtomicU64::new(0) }
+        Self { catalog_limit: catalog_share::limit(&settings, &[]).into(), settings, bucket }
     }
 
     /// Keeps the size of the whole catalog up to date, until it is dropped.
@@ -72,9 +69,10 @@ impl Quotas {
         let mut catalogs = mirror.subscribe();
         loop {
             let catalog = catalogs.borrow_and_update().clone();
-            let bytes =
-                catalog.accounts.values().filter_map(|account| account.tenant.usage.catalog_bytes).sum();
-            self.catalog_bytes.store(bytes, Ordering::Relaxed);
+            let accounts =
+                Vec::from_iter(catalog.tenants().map(|it| it.tenant.usage.catalog_bytes.unwrap_or(0)));
+            let bytes: u64 = accounts.iter().sum();
+            self.catalog_limit.store(catalog_share::limit(&self.settings, &accounts), Ordering::Relaxed);
             metrics::gauge!("lanternfish_catalog_bytes").set(bytes as f64);
             tokio::time::sleep(CATALOG_MEASURE_INTERVAL).await;
             if catalogs.changed().await.is_err() {
@@ -219,7 +217,7 @@ impl Quotas {
             );
             return Err(refusal("record_bytes", Error::invalid(message)));
         }
-        let limit = catalog_limit(&self.settings, self.catalog_bytes.load(Ordering::Relaxed));
+        let limit = self.catalog_limit.load(Ordering::Relaxed);
         if stored > limit {
             let message = format!(
                 "The account's configuration would take {stored} bytes, and its limit is {limit}; \
@@ -274,28 +272,4 @@ pub fn zip_bytes<'a>(zips: impl IntoIterator<Item = &'a Code>) -> u64 {
 fn refusal(quota: &'static str, error: Error) -> Error {
     metrics::counter!("lanternfish_quota_refusals_total", "quota" => quota).increment(1);
     error
-}
-
-/// The most that one tenant may have in a catalog of which all tenants together use `used` bytes.
-fn catalog_limit(settings: &Settings, used: u64) -> u64 {
-    let size = settings.catalog_mb << 20;
-    let free = size.saturating_sub(used);
-    let for_any_account = TENANT_PART.limit(free.saturating_sub(size / CATALOG_RESERVE_DIVISOR));
-    let for_a_small_account = SMALL_ACCOUNT_BYTES.min(TENANT_PART.limit(free));
-    for_any_account.max(for_a_small_account).min(settings.catalog_quota_mb << 20)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn five_hundred_tenants_at_their_bounds_leave_room_for_a_small_account() {
-        let settings = Settings::default();
-        assert_eq!(catalog_limit(&settings, 0), settings.catalog_quota_mb << 20);
-
-        let used = (0..500).fold(0, |used, _| used + catalog_limit(&settings, used));
-
-        assert_eq!(catalog_limit(&settings, used), SMALL_ACCOUNT_BYTES);
-    }
 }

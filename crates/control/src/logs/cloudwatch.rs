@@ -53,7 +53,7 @@ struct Request {
 
 impl Request {
     async fn query(&self, caller: &Caller) -> Result<LogQuery> {
-        let account = super::recent_account(caller).await?;
+        let account = caller.recent_account(|subject| caller.is(subject)).await?;
         let function = membership::function_of(&account, &self.log_group_name)?;
         in_range("logStreamNames", self.log_stream_names.len(), 0..=MAX_NAMED_STREAMS)?;
         let streams =

@@ -7,8 +7,6 @@ pub mod groups;
 mod membership;
 
 use std::str::FromStr;
-use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Json;
 use axum::routing::get;
@@ -21,8 +19,6 @@ use crate::Routes;
 use crate::caller::Caller;
 use crate::error::{Error, Result};
 use crate::request::{Path, Query, no_longer_than, plain_name};
-
-const CATCH_UP_WITHIN: Duration = Duration::from_millis(100);
 
 pub fn routes() -> Routes {
     Routes::new().route("/lanternfish/v1/functions/{function}/logs", get(lines))
@@ -113,18 +109,10 @@ async fn read_streams(caller: &Caller, group: &str, query: LogQuery) -> Result<V
 async fn in_own_log(caller: &Caller, group: Option<&str>, mut query: LogQuery) -> Result<LogQuery> {
     plain_name("functionName", &query.function, 64)?;
     crate::access::check_function(&query.function)?;
-    let account = recent_account(caller).await?;
+    // A client that follows a log must not cancel slow changes.
+    let account = caller.recent_account(|_| false).await?;
     membership::restrict(&mut query, &account, group);
     Ok(LogQuery { log: account.tenant.log, ..query })
-}
-
-/// Up to date unless etcd is slow, since logs can be read while it is down.
-async fn recent_account(caller: &Caller) -> Result<Arc<Account>> {
-    _ = tokio::time::timeout(CATCH_UP_WITHIN, caller.control.mirror.catch_up()).await;
-    match caller.control.mirror.catalog().accounts.get(&caller.id).cloned() {
-        Some(account) => Ok(account),
-        None => caller.account().await,
-    }
 }
 
 /// Runs a scan, when no other of this tenant's is running.

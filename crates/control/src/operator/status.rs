@@ -12,7 +12,8 @@ use crate::caller::Operator;
 
 /// Wanted most when etcd is down, so it makes do with the last snapshot.
 pub async fn read(Operator(control): Operator) -> Json<Value> {
-    let claims = control.owners.status().await;
+    let (claims, _) =
+        tokio::join!(control.owners.status(), control.recent_catalog(|it| it == model::Principal::Operator));
     let (catalog, topology) = (control.mirror.catalog(), &control.topology);
 
     let partitions =
