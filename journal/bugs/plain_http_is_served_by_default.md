@@ -13,3 +13,5 @@
 **Test:** `tests/test_tls_by_default.py`.
 
 **Cost:** A new cluster behind a load balancer that ends TLS must set it to false. An older cluster serves plain HTTP until its operator sets it.
+A front-end can't tell a load balancer that has ended TLS from a client on an open network, so only the operator can.
+`test_an_older_cluster_refuses_plain_http_too` is expected to fail.

@@ -34,3 +34,4 @@ cookie in the body. That is worse, since such handlers are ordinary, and every a
 result by the Runtime API's own rule, since it names no mode.
 
 **Test:** `test_a_buffered_url_reads_gos_bare_reader_as_the_result_that_it_is_sent_as` in `tests/test_urls.py`.
+`test_a_document_that_a_go_handler_streams_sets_no_cookie` says what one would wish, and is expected to fail.

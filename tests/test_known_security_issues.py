@@ -1,0 +1,150 @@
+"""Open weaknesses, each of which has a file in journal/bugs/. A test here says what should happen, and fails."""
+
+import json
+from urllib.parse import urlsplit
+
+import pytest
+import urllib3
+from harness import BINARY, INVOKE, SAMPLE, Caller, browse, eventually, returning, run, zip_of
+from harness.code import go_program
+from harness.etcd import SMALL
+from test_backup import KEYS, follow
+from test_secrets import new_role
+from test_tls_by_default import MACHINE
+
+TEN_YEARS_S = 10 * 365 * 86400
+
+
+class Exposed(Exception):
+    """The one failure that is expected. A scene that can't be set fails its test."""
+
+
+def ensure(is_safe):
+    if not is_safe:
+        raise Exposed
+
+
+def known_issue(name):
+    return pytest.mark.xfail(raises=Exposed, strict=True, reason=f"journal/bugs/{name}.md")
+
+
+def public_url(tenant, **settings):
+    tenant.deploy(**settings)
+    return tenant.client.create_function_url_config(**SAMPLE, AuthType="NONE")["FunctionUrl"]
+
+
+@known_issue("unknown_role_may_invoke_everything")
+def test_a_function_without_a_role_invokes_nothing_in_an_account_that_has_roles(tenant):
+    source = "import boto3\nhandler = lambda *_: boto3.client('lambda').invoke(FunctionName='sample')['StatusCode']"
+    tenant.deploy(Role=new_role(tenant, "till"))
+    tenant.deploy("caller", code=zip_of({"index.py": source}), MemorySize=256)
+
+    ensure(tenant.invoke("caller").payload != 200)
+
+
+@known_issue("plain_http_is_served_by_default")
+def test_an_older_cluster_refuses_plain_http_too(tmp_path):
+    file, folder = tmp_path / "cluster.toml", tmp_path / "cluster"
+    file.write_text(f'region = "local-1"\npartitions = 1\n{MACHINE}')
+    run(BINARY, "configure", file, "--dir", folder)
+    older = json.loads((folder / "topology.json").read_text())
+    del older["settings"]["frontend_requires_tls"]
+    (folder / "topology.json").write_text(json.dumps(older))
+
+    run(BINARY, "configure", file, "--dir", folder)
+
+    ensure(json.loads((folder / "topology.json").read_text())["settings"].get("frontend_requires_tls"))
+
+
+@known_issue("signed_request_can_be_replayed")
+def test_a_signed_request_is_served_only_once(tenant):
+    tenant.deploy()
+    request = tenant.sign("POST", INVOKE, b"{}")
+
+    def send():
+        return urllib3.request(
+            "POST", request.url, body=b"{}", headers=dict(request.headers), timeout=60
+        ).status
+
+    assert send() == 200
+    ensure(send() == 403)
+
+
+@known_issue("restore_brings_back_revoked_keys")
+def test_a_revoked_key_stays_revoked_in_a_cluster_with_a_new_bucket(own_cluster, tmp_path):
+    old = own_cluster(*SMALL)
+    tenant = old.new_tenant()
+    leaked = Caller(old, tenant.http("POST", KEYS).json())
+    old.cli("backup", tmp_path / "backup")
+    assert tenant.http("DELETE", f"{KEYS}/{leaked.access_key_id}").status == 204
+    old.down()
+
+    new = own_cluster(*SMALL)
+    new.cli("restore", tmp_path / "backup", "--seal-key", old.dir / "secrets/seal.key")
+
+    for caller in tenant, leaked:
+        follow(caller, new)
+    eventually(lambda: tenant.http("GET", KEYS).status == 200)
+    ensure(leaked.http("GET", KEYS).status == 403)
+
+
+@known_issue("streamed_body_is_read_as_a_response")
+def test_a_document_that_a_go_handler_streams_sets_no_cookie(tenant):
+    code, variables = zip_of({"bootstrap": go_program("echo")}), {"Variables": {"ANSWER": "stream"}}
+    url = public_url(tenant, runtime="provided.al2023", code=code, Environment=variables)
+
+    page = browse("POST", url, body=json.dumps({"statusCode": 200, "cookies": ["session=planted"]}))
+
+    assert page.status == 200
+    ensure("Set-Cookie" not in page.headers)
+
+
+@known_issue("script_sets_cookies_for_other_urls")
+def test_a_script_sets_no_cookie_for_another_tenants_url(cluster, page):
+    html = {"statusCode": 200, "headers": {"content-type": "text/html"}, "body": "<p>A shop"}
+    first, second = (public_url(cluster.new_tenant(), code=returning(html)) for _ in range(2))
+
+    page.goto(first)
+    page.evaluate(f"document.cookie = 'session=planted; Domain={urlsplit(first).hostname.split('.', 1)[1]}'")
+    page.goto(second)
+
+    ensure(page.evaluate("document.cookie") == "")
+
+
+@known_issue("stolen_nodes_reach_too_far")
+def test_a_worker_presents_only_the_hosts_that_it_was_given(own_cluster):
+    cluster = own_cluster("--workers", 2, "--partitions", 1)
+    file = cluster.dir / "machine.json"
+    machine = json.loads(file.read_text())
+    worker = next(node for node in machine["topology"]["nodes"] if node["name"] == "worker-0")
+    worker["hosts"].append({"id": 777, "partition": 0})
+
+    cluster.cli("node", "stop", "worker-0")
+    file.write_text(json.dumps(machine))
+    cluster.cli("node", "start", "worker-0")
+
+    try:
+        eventually(
+            lambda: any(
+                host["id"] == 777 and host["condition"] == "serving" for host in cluster.status()["hosts"]
+            )
+        )
+    except AssertionError:
+        return
+    raise Exposed
+
+
+@known_issue("stolen_nodes_reach_too_far")
+@pytest.mark.parametrize("role", ["frontend", "dispatcher"])
+def test_the_seal_key_is_kept_from_a_node_that_faces_tenants(cluster, role):
+    ensure(not (cluster.credentials(role) / "seal.key").exists())
+
+
+@known_issue("stolen_nodes_reach_too_far")
+def test_a_nodes_certificate_expires(cluster):
+    certificate = cluster.credentials("worker") / "node.pem"
+
+    ensure(
+        "will expire"
+        in run("openssl", "x509", "-in", certificate, "-noout", "-checkend", TEN_YEARS_S, check=False).stdout
+    )
