@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use etcd_client::KeyValue;
-use model::{Function, Role, Version};
+use model::{Function, Role, Version, VersionNumber};
 
 use crate::layout::{self, Key};
 use crate::seal::Seal;
@@ -36,11 +36,38 @@ pub(crate) fn numbers_in(group: u32) -> RangeInclusive<u32> {
     group * VERSIONS_PER_GROUP..=group * VERSIONS_PER_GROUP + (VERSIONS_PER_GROUP - 1)
 }
 
-/// The group that is rewritten with a published version, and the most bytes that this writes.
-pub fn group_and_bytes(published: &Group, number: u32) -> (u32, usize) {
-    let versions = Vec::from_iter(published.range(numbers_in(group_of(number))));
-    // Its outlines are no larger.
-    (group_of(number), 2 * serde_json::to_vec(&versions).expect("versions can be encoded").len())
+/// As many versions as one transaction can rewrite. etcd limits its records and its bytes, and a published version is
+/// rewritten with its whole group.
+#[derive(Default)]
+pub struct Batch {
+    versions: usize,
+    group_bytes: BTreeMap<(String, u32), usize>,
+}
+
+impl Batch {
+    const MAX_VERSIONS: usize = 32;
+    const MAX_BYTES: usize = 6 << 20;
+
+    /// Adds one of the function's versions. Once that fails, the rest must wait for another change.
+    pub fn admits(&mut self, function: &Function, version: &Version) -> bool {
+        self.versions += 1;
+        if let VersionNumber::Published(number) = version.number
+            && self.fits()
+        {
+            let (name, group) = (version.function_name.to_string(), group_of(number));
+            self.group_bytes.entry((name, group)).or_insert_with(|| {
+                let versions = Vec::from_iter(function.published.range(numbers_in(group)));
+                // Its outlines are no larger.
+                2 * serde_json::to_vec(&versions).expect("versions can be encoded").len()
+            });
+        }
+        self.fits()
+    }
+
+    fn fits(&self) -> bool {
+        self.versions <= Self::MAX_VERSIONS
+            && (self.group_bytes.len() <= 1 || self.group_bytes.values().sum::<usize>() <= Self::MAX_BYTES)
+    }
 }
 
 /// How much of each version a node holds.

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use bytecode::Job;
 use bytes::Bytes;
+use catalog::versions::Batch;
 use model::{Account, Code, Compiled, Function, Runtime, TenantId, Version};
 use rand::seq::{IteratorRandom, SliceRandom};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -31,8 +32,6 @@ const STORE_TIMEOUT: Duration = Duration::from_secs(3);
 const FETCH_EARLIER_TIMEOUT: Duration = Duration::from_secs(3);
 const BACKGROUND_TIMEOUT: Duration = Duration::from_secs(60);
 const BACKGROUND_INTERVAL: Duration = Duration::from_secs(5);
-/// A function's versions may all share one zip, and a transaction in etcd holds a limited number of records.
-const MAX_VERSIONS_PER_CHANGE: usize = 32;
 
 /// The right to run compiler processes on this node.
 pub struct CompilerSlots(Arc<Semaphore>);
@@ -105,6 +104,7 @@ pub async fn compile_latest(
 
 /// Adds the results to the versions that lack them, newest first, and drops those for code that a version no longer has.
 pub fn attach(function: &mut Function, results: &[Compiled]) {
+    let (before, mut batch) = (function.clone(), Batch::default());
     let outdated = std::iter::once(&mut function.latest).chain(function.published.values_mut().rev());
     let outdated = outdated.filter_map(|version| {
         let known = || version.compiled.iter().chain(results);
@@ -117,7 +117,7 @@ pub fn attach(function: &mut Function, results: &[Compiled]) {
         let wanted: Vec<_> = version.uploads().filter_map(|it| find(it).or_else(|| stand_in(it))).collect();
         (wanted != version.compiled).then_some((version, wanted))
     });
-    for (version, wanted) in outdated.take(MAX_VERSIONS_PER_CHANGE) {
+    for (version, wanted) in outdated.take_while(|(version, _)| batch.admits(&before, version)) {
         Arc::make_mut(version).compiled = wanted;
     }
 }
@@ -240,4 +240,37 @@ fn pending_in(version: &Version) -> impl Iterator<Item = Pending> {
 /// Each with the name of its function.
 fn all_pending(account: &Account) -> impl Iterator<Item = (&str, Pending)> {
     account.versions().flat_map(|version| pending_in(version).map(|it| (version.function_name.as_str(), it)))
+}
+
+#[cfg(test)]
+mod tests {
+    use catalog::Change;
+    use model::{Revision, VersionNumber};
+
+    use super::*;
+
+    #[test]
+    fn attaching_bytecode_fits_a_transaction_however_large_the_versions() {
+        let code = |byte| Code { hash: model::CodeHash([byte; 32]), ..Code::default() };
+        let version = |number: u32| Version {
+            function_name: "f".into(),
+            number: VersionNumber::Published(number),
+            code: code(number.is_multiple_of(16).into()),
+            revision_id: (0..3000).map(|_| format!("{:x}", rand::random::<u64>())).collect(),
+            ..Version::default()
+        };
+        let published = (1..=512).map(|number| (number, Arc::new(version(number)))).collect();
+        let mut function = Function { published, ..Function::default() };
+        let account = |function: &Function| {
+            let mut account = Account::default();
+            account.functions.insert("f".into(), Arc::new(function.clone()));
+            account
+        };
+        let before = account(&function);
+
+        attach(&mut function, &[Compiled { upload: code(1).hash, runtime: version(1).runtime, zip: None }]);
+
+        assert_eq!(function.published[&512].compiled.len(), 1);
+        assert!(Change::account(Revision(0), &before, &account(&function)).group_bytes() < 8 << 20);
+    }
 }

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use bytecode::Python;
+use catalog::versions::Batch;
 use model::{Account, AddedRuntimes, Runtime, TenantId, Version, VersionState};
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::sleep;
@@ -23,8 +24,6 @@ use crate::lambda::state;
 const BUSY_INTERVAL: Duration = Duration::from_millis(250);
 const IDLE_INTERVAL: Duration = Duration::from_secs(30);
 const RETRY_DELAY: Duration = Duration::from_secs(30);
-/// A transaction in etcd holds a limited number of records.
-const MAX_VERSIONS_PER_CHANGE: usize = 32;
 
 /// The runtime of this name, and the state of `$LATEST` when it is given that runtime.
 pub async fn choose(control: &Control, name: &str) -> Result<(Runtime, VersionState)> {
@@ -103,10 +102,12 @@ async fn prepare(runtime: Runtime) {
 async fn activate(control: &Arc<Control>, tenant: TenantId, runtime: Runtime) {
     let is_due = |version: &Version| is_waiting(version) && version.runtime == runtime;
     let edit = |account: &mut Account| {
+        let (before, mut batch) = (account.clone(), Batch::default());
+        let fits = |it: &&mut Arc<Version>| batch.admits(&before.functions[&*it.function_name], it);
         let functions = account.functions.values_mut().filter(|it| it.versions().any(|it| is_due(it)));
         let versions =
             functions.map(Arc::make_mut).flat_map(|it| it.published.values_mut().chain([&mut it.latest]));
-        for version in versions.filter(|it| is_due(it)).take(MAX_VERSIONS_PER_CHANGE).map(Arc::make_mut) {
+        for version in versions.filter(|it| is_due(it)).filter(fits).map(Arc::make_mut) {
             version.state = VersionState::Active;
             version.state = state::initial(version);
         }

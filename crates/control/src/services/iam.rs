@@ -1,22 +1,18 @@
 //! IAM, in AWS's query protocol: a form comes in, and XML goes out.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::response::Response;
-use catalog::versions::group_and_bytes;
+use catalog::versions::Batch;
 use iam::{Form, Operation};
-use model::{Account, Version, VersionId, VersionNumber};
+use model::{Account, Version, VersionId};
 
 use super::{Call, query};
 use crate::Control;
 use crate::caller::Caller;
 use crate::error::{Error, Result};
 
-/// A transaction in etcd holds a limited number of records, and of bytes.
-const MAX_VERSIONS_PER_CHANGE: usize = 32;
-const MAX_GROUP_BYTES: usize = 6 << 20;
 const SEARCH_INTERVAL: Duration = Duration::from_millis(500);
 
 pub async fn serve(Call { caller, operation, request_id, body }: Call) -> Result<Response> {
@@ -74,17 +70,10 @@ fn note_created_roles(account: &mut Account) -> usize {
     let functions = account.functions.values_mut().filter(|it| it.versions().any(|it| is_due(it)));
     let versions =
         functions.map(Arc::make_mut).flat_map(|it| it.published.values_mut().chain([&mut it.latest]).rev());
-    let mut groups = BTreeMap::new();
-    let fits = |version: &&mut Arc<Version>| {
-        let VersionNumber::Published(number) = version.number else { return true };
-        let (group, bytes) = group_and_bytes(&before.functions[&*version.function_name].published, number);
-        groups.insert((version.function_name.clone(), group), bytes);
-        groups.values().sum::<usize>() <= MAX_GROUP_BYTES
-    };
+    let mut batch = Batch::default();
+    let fits = |it: &&mut Arc<Version>| batch.admits(&before.functions[&*it.function_name], it);
     let mut changed = 0;
-    for version in
-        versions.filter(|it| is_due(it)).take(MAX_VERSIONS_PER_CHANGE).filter(fits).map(Arc::make_mut)
-    {
+    for version in versions.filter(|it| is_due(it)).filter(fits).map(Arc::make_mut) {
         version.id = VersionId(rand::random());
         Arc::make_mut(&mut version.integrations).has_created_role = true;
         version.update_provenance(|_| {});
@@ -96,7 +85,7 @@ fn note_created_roles(account: &mut Account) -> usize {
 #[cfg(test)]
 mod tests {
     use catalog::Change;
-    use model::{Function, Revision};
+    use model::{Function, Revision, VersionNumber};
 
     use super::*;
 
