@@ -6,7 +6,7 @@ import random
 import shutil
 
 import pytest
-from harness import run, skip_unless
+from harness import at_once, run, skip_unless
 from test_commands import answer_with, cli, deploy_with, folder, refusal, write  # noqa: F401
 from test_deploy import deployed, index, publish  # noqa: F401
 
@@ -272,6 +272,39 @@ def test_a_rust_source_that_is_put_back_with_its_old_time_is_built(tenant, folde
         os.utime(folder / "../words/src/lib.rs", (1, 1))
         assert word in deploy_with(tenant, folder, None, runtime="provided.al2023").stderr
     assert not (folder / "target").exists() and not (folder / "Cargo.lock").exists()
+
+
+def test_rust_projects_of_one_name_each_ship_their_own_program(tenant, tmp_path, monkeypatch):
+    monkeypatch.setenv("CARGO_TARGET_DIR", str(tmp_path / "target"))
+    names = ["tickets", "refunds", "seats"]
+    for name in names:
+        manifest = '[package]\nname = "bootstrap"\nedition = "2021"\n[workspace]'
+        write(
+            tmp_path / name,
+            {"Cargo.toml": manifest, "src/main.rs": f'fn main() {{ println!("I sell {name}") }}'},
+        )
+
+    def deploy(number):
+        return deploy_with(
+            tenant, tmp_path / names[number], None, name=names[number], runtime="provided.al2023"
+        )
+
+    for name, done in zip(names, at_once(len(names), deploy), strict=True):
+        assert f"I sell {name}" in done.stderr
+
+
+def test_go_is_built_with_the_users_flags_for_the_workers_processor(tenant, folder, monkeypatch):
+    monkeypatch.setenv("GOFLAGS", "-tags=live -ldflags=-X=main.shop=tollgate")
+    monkeypatch.setenv("GOARCH", "riscv64")
+    files = {
+        "go.mod": "module parts\n",
+        "main.go": "package main\nvar shop string\nfunc main() { println(shop, stage) }",
+        "live.go": '//go:build live\n\npackage main\nconst stage = "is live"',
+        "trial.go": '//go:build !live\n\npackage main\nconst stage = "is on trial"',
+    }
+    write(folder, files)
+
+    assert "tollgate is live" in deploy_with(tenant, folder, None, runtime="provided.al2023").stderr
 
 
 def test_a_cargo_lock_that_is_out_of_date_is_refused(tenant, folder):

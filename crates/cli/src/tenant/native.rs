@@ -22,9 +22,15 @@ pub fn build_go(folder: &Path, stage: &Path, progress: &ProgressBar) -> Result<(
     }
     let mut go = Command::new("go");
     go.arg("build").args(module_file);
-    go.args(["-trimpath", "-buildvcs=false", "-ldflags=-s", "-tags=lambda.norpc", "-o"]);
-    go.envs([("GOOS", "linux"), ("CGO_ENABLED", "0")]);
-    run(go.arg(stage.join("bootstrap")).current_dir(folder))?;
+    // A flag here would replace the one in GOFLAGS.
+    let theirs = run(Command::new("go").args(["env", "GOFLAGS"]).current_dir(folder))?;
+    let is_unset = |flag: &&str| flag.split('=').next().is_some_and(|name| !theirs.contains(name));
+    go.args(
+        ["-trimpath", "-buildvcs=false", "-ldflags=-s", "-tags=lambda.norpc"].into_iter().filter(is_unset),
+    );
+    let cpu = if cfg!(target_arch = "aarch64") { "arm64" } else { "amd64" };
+    go.envs([("GOOS", "linux"), ("GOARCH", cpu), ("CGO_ENABLED", "0")]);
+    run(go.arg("-o").arg(stage.join("bootstrap")).current_dir(folder))?;
     Ok(())
 }
 
