@@ -13,6 +13,9 @@ use crate::files;
 use crate::output::{Output, note, say, table};
 use crate::plan::OPERATOR_KEY_FILE;
 
+/// The operator's keys that a rotation has still to revoke, in case it is cut short.
+const REPLACED_KEYS_FILE: &str = "secrets/replaced-keys.json";
+
 #[derive(Subcommand)]
 pub enum KeyCommand {
     /// List the keys, without their secrets
@@ -138,9 +141,18 @@ impl Holder {
     async fn rotate(&self) -> Result<()> {
         let api = self.api()?;
         let (old, listed): (_, Value) = (&api.access_key_id, api.get(&self.path("")).await?);
-        let own = listed["keys"].as_array().into_iter().flatten().find(|key| key["access_key_id"] == **old);
+        let find =
+            |id: &str| listed["keys"].as_array().into_iter().flatten().find(|key| key["access_key_id"] == id);
         // The new key gets the old one's expiry by default.
-        let name = own.and_then(|key| key["name"].as_str()).unwrap_or_default().to_owned();
+        let name = find(old).and_then(|key| key["name"].as_str()).unwrap_or_default().to_owned();
+        let record = self.dir.as_ref().map(|dir| dir.join(REPLACED_KEYS_FILE));
+        let unfinished = record.as_ref().filter(|record| record.exists());
+        let mut replaced: Vec<String> =
+            unfinished.map(|it| files::read_json(it)).transpose()?.unwrap_or_default();
+        replaced.retain(|id| id != old && find(id).is_some());
+        replaced.push(old.clone());
+        record.iter().try_for_each(|record| files::write_json(record, &replaced))?;
+
         let new = self.create(&api, KeyTerms { name, ..KeyTerms::default() }).await?;
         match &self.dir {
             Some(dir) => {
@@ -151,10 +163,14 @@ impl Holder {
             }
             None => self.show(&api, &new).await.with_context(|| format!("{old} was not revoked"))?,
         }
-        let revoked = api.delete(&self.path(&format!("/{old}"))).await;
-        revoked.with_context(|| format!("the old key may still work; run `lanternfish key revoke {old}`"))?;
-        note!("Revoked {old}.");
-        Ok(())
+        // The last of them signs these calls.
+        for old in replaced {
+            let revoked = api.delete(&self.path(&format!("/{old}"))).await;
+            revoked
+                .with_context(|| format!("the old key may still work; run `lanternfish key revoke {old}`"))?;
+            note!("Revoked {old}.");
+        }
+        Ok(record.iter().try_for_each(std::fs::remove_file)?)
     }
 
     async fn create(&self, api: &Api, terms: KeyTerms) -> Result<KeyPair> {

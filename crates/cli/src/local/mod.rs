@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use engines::gate::Permit;
 use model::{Node, Role};
 use protocol::Condition;
 use tokio::signal::unix::{SignalKind, signal};
@@ -21,6 +22,9 @@ use crate::output::say;
 use crate::ownership::Kind;
 use crate::plan::{ClusterFile, LOCAL_MACHINE, MachineEntry, OPERATOR_KEY_FILE, Plan, Ports, Secrets, claim};
 use crate::{files, node, operator};
+
+/// Exists until the nodes have been restarted for more partitions.
+const NEW_PARTITIONS_FILE: &str = ".new-partitions";
 
 /// What isn't given stays as it was the last time.
 #[derive(Args)]
@@ -71,13 +75,14 @@ pub struct Up {
 impl Up {
     pub async fn run(self) -> Result<()> {
         let interrupted = interruption()?;
-        let partitions_before = Plan::read(&self.folder.dir).ok().map(|plan| plan.topology.partitions);
         let machine = self.configure().await?;
         let mut children = Vec::new();
         let serve = async {
             machine.stop(|node| machine.has_lost(node))?;
-            if partitions_before.is_some_and(|before| before < machine.topology.partitions) {
+            let mark = machine.dir.join(NEW_PARTITIONS_FILE);
+            if mark.exists() {
                 restart_for_new_partitions(&machine).await?;
+                std::fs::remove_file(mark)?;
             }
             children = machine.start(|_| true)?;
             let manifest = machine.manifest()?;
@@ -135,17 +140,17 @@ impl Up {
             let machine = Machine::open(dir)?;
             machine.check_cluster_version()?;
             check_dropped_workers_have_left(&machine, &file).await?;
+            if machine.topology.partitions < file.partitions {
+                files::replace(&dir.join(NEW_PARTITIONS_FILE), "")?;
+            }
         }
-        let machine = Plan::make(&file, dir, Ports::FreeHere)?.write_machine(
-            LOCAL_MACHINE,
-            &Secrets::open(dir)?,
-            dir,
-        )?;
+        let (plan, secrets) = (Plan::make(&file, dir, Ports::FreeHere)?, Secrets::open(dir)?);
         files::replace(&path, toml::to_string_pretty(&file)?)?;
-        if is_new {
-            machine.bootstrap()?;
+        for node in plan.topology.with_role(Role::Etcd).filter(|_| is_new) {
+            Permit::Bootstrap.grant(&Machine::data_dir_in(dir, &node.name))?;
         }
-        Ok(machine)
+        // This comes last, since the cluster is then no longer new.
+        plan.write_machine(LOCAL_MACHINE, &secrets, dir)
     }
 
     fn amend(&self, mut file: ClusterFile, is_new: bool) -> ClusterFile {

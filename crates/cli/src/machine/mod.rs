@@ -156,7 +156,11 @@ impl Machine {
     }
 
     pub fn data_dir(&self, name: &str) -> PathBuf {
-        self.dir.join("data").join(name)
+        Self::data_dir_in(&self.dir, name)
+    }
+
+    pub fn data_dir_in(dir: &Path, name: &str) -> PathBuf {
+        dir.join("data").join(name)
     }
 
     pub fn log_file(&self, name: &str) -> PathBuf {

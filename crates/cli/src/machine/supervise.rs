@@ -1,6 +1,7 @@
 //! Starting and stopping nodes without systemd. Nothing stays behind to watch them.
 
 use std::fs::File;
+use std::io::Write;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
@@ -46,8 +47,18 @@ impl Machine {
             Ok(())
         });
         // Even after a failure, so that those that did start can be stopped.
-        manifest.write(&self.dir)?;
+        self.record_and_release(&manifest, &mut children)?;
         outcome.map(|()| children)
+    }
+
+    /// A node begins only once its pid is recorded. If this process were killed before that, no command could stop it.
+    fn record_and_release(&self, manifest: &Manifest, children: &mut [Child]) -> Result<()> {
+        let recorded = manifest.write(&self.dir);
+        // They must start even if the disk is full.
+        for mut gate in children.iter_mut().filter_map(|child| child.stdin.take()) {
+            _ = gate.write_all(b"\n");
+        }
+        recorded
     }
 
     /// Returns when the chosen nodes, paused ones too, have ended and left nothing behind.
@@ -86,8 +97,9 @@ impl Machine {
         outlive()?;
         node.process.inspect(|process| process.signal(Signal::KILL));
         ensure!(Process::all_end(node.process.as_slice(), TIME_TO_DIE), "{name} won't die");
-        node.process = Some(Process::of(&self.spawn(name)?)?);
-        manifest.write(&self.dir)
+        let child = self.spawn(name)?;
+        node.process = Some(Process::of(&child)?);
+        self.record_and_release(&manifest, &mut [child])
     }
 
     /// A node that systemd runs would only be started again, so it is left for that to stop.
@@ -194,12 +206,15 @@ impl Machine {
         crate::files::create_private_folder(&self.dir.join("logs"))?;
         let log = files::open_private(&self.log_file(name), File::options().append(true))?;
         let program = files::this_program()?;
-        let mut command = match self.node(name)?.role {
+        let node = match self.node(name)?.role {
             Role::Worker => linux::in_own_cgroup(&program),
             _ => Command::new(program),
         };
+        let mut command = Command::new("/bin/sh");
+        command.args(["-c", r#"read -r _ && exec "$0" "$@" </dev/null"#]);
+        command.arg(node.get_program()).args(node.get_args());
         command.args(["node", "run", name, "--dir"]).arg(&self.dir);
-        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        command.stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log);
         // A group of its own keeps the terminal's Ctrl-C from it, so that nodes stop in order.
         Ok(command.process_group(0).spawn()?)
     }
