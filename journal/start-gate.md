@@ -92,7 +92,7 @@ The third rule is off for five: two joins that were cut short would let each oth
 
 etcd exits if the membership changes between a member's addition and its start. A zone can hold two members, so they join in the order of their names,
 and one waits up to 10 s for the other. A lock in etcd would be exact, but every key there must be a sealed record. If the order fails, the loser exits and is
-started again. Growing from three uses the same rule, since a new node is one with an empty disk. `trust-peer` has not been tried with five.
+started again. Growing from three uses the same rule, since a new node is one with an empty disk. With one survivor of five, [`trust-peer` is needed twice](bugs/trust_peer_guide_fails_with_five.md).
 
 **A hole, found by reading.** That argument covers logs, and not votes. Of five, the bad disk may have helped to elect a leader that has yet to write an entry. If one of its
 other voters then restarts and waits with an equal log, the bad disk can pass, forget its vote, and elect a second leader of that term with the two that never voted. With three,

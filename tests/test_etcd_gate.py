@@ -313,3 +313,14 @@ def test_a_node_notices_that_etcd_was_set_back_though_it_has_since_passed_the_no
     cluster.signal(witness, signal.SIGCONT)
 
     eventually(lambda: "restored or set back" in etcd.log(cluster, "dispatcher-0"))
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/two_members_cannot_start_alone.md")
+def test_two_members_start_again_without_the_third(own_cluster):
+    cluster = own_cluster(*SMALL)
+    etcd.kill(cluster, "etcd-0", "etcd-1", "etcd-2")
+
+    for member in "etcd-0", "etcd-1":
+        cluster.cli("node", "start", member)
+
+    eventually(lambda: cluster.cli("tenant", "create", "shop", check=False).returncode == 0, within=10)

@@ -2,7 +2,7 @@
 
 import shutil
 
-from harness import SAMPLE, etcd, returning
+from harness import SAMPLE, etcd, eventually, returning
 
 
 def test_a_cluster_grows_to_five_members_and_then_outlives_any_two(machines):
@@ -47,3 +47,29 @@ def test_a_cluster_grows_to_five_members_and_then_outlives_any_two(machines):
     machines.until_serving()
     etcd.kill(c, "etcd-3", "etcd-4")
     change_to(4)
+
+
+def test_five_members_are_filled_from_the_one_that_is_left(machines):
+    lost = [f"etcd-{number}" for number in range(1, 5)]
+    rest = "etcd-0 nats-0 nats-1 nats-2 control-0 placement-0 frontend-0 dispatcher-0 worker-0"
+    machines.configure(a=rest, b=" ".join(lost))
+    a, b = [machines.install(name) for name in "ab"]
+    for machine in a, b:
+        machine.cli("machine", "bootstrap")
+        machine.cli("machine", "start")
+    machines.until_serving()
+    tenant = machines.new_tenant()
+    tenant.deploy()
+    etcd.kill(b, *lost[2:])
+    # Any change needs etcd-0 from now on, so after this one it lacks nothing.
+    eventually(lambda: tenant.http("POST", "/lanternfish/v1/keys").status == 201)
+    etcd.kill(b, *lost[:2])
+    for member in lost:
+        shutil.rmtree(etcd.disk(b, member))
+
+    for member in lost[:2]:
+        b.cli("node", "trust-peer", member)
+    b.cli("machine", "start")
+
+    machines.until_serving()
+    eventually(lambda: tenant.http("GET", "/2015-03-31/functions/sample").status == 200)
