@@ -426,3 +426,14 @@ A paused Garage node once [broke `logs_outlast_a_store`](bucket.md#figures). Rea
 | 239db38 | `audit`, seed 58313, 600 s, and seed 7, 720 s, each beside three long ones | 5–65 | All 46 held in each |
 | 239db38 | `audit-long`, seeds 1, 2, 3, 90417, 41927 and 26647 | 5–65 | All 43 held in each |
 | 239db38 | `audit-calm` | 31–40 | All 12 held |
+
+## A record of 2f9e8eed
+
+A model that had written none of the product recorded 61,347 calls under 141 faults, with seeds 9101 to 9105: clocks that differ and step, slow links, two faults at once, and zones.
+Its 64 checks reached 144 of the 334 listed promises, many only in part, and each caught a planted violation. No accepted event was lost, no limit was passed, and no sandbox was shared.
+
+It is not a clean run. The machine's load reached 328, its harness failed to apply six faults, and it changed four checks after they failed: deadlines count from the end of the TLS handshake,
+a slowed front-end's timing is not judged, nor is the time left under a skewed clock, and a signature for S3 must get 400. Two late streams, four late deadlines and one 503, all under that load, were not traced.
+Six more clusters, each aimed at one lead, gave four bugs.
+
+The project's own audit allows an answer 1 s past its timeout, for its Python clients' delays. It did so in 0.1.0 too, so that was never eased.

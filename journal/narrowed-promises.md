@@ -21,6 +21,25 @@
 | P41, P42, P48: code is in the bucket | Code and logs can grow beyond three machines' disks |
 | P66 and P68, secrets and workers' links to control | Those are features. A function still holds no key |
 | P76, default clones | Without them, 7 to 53% of a sale's buyers failed |
+| P5, 503 where hosts are silent | The platform can't tell whether the limit is reached, and a 429 would blame the tenant. The lost slots are a known issue |
+| P69, a 502 with the platform's own headers | The request ID finds the run in the log. It holds nothing of the function's |
+| P59, a shared page cache of runtimes' files | Those are read-only and no tenant's. A copy each would cost tens of MB a sandbox |
 
-**Not yet settled:** P5's 503, P27 with a hung node of the bucket, P60's sampling, P69's header on a 502, the shared page cache, and the brief's figures of speed and scale, which are targets and not promises.
-Of 19 contradictions between documents, those on a deploy at a concurrency of 0, on retiring a paused worker and on P39 are settled.
+P27 with a hung node of the bucket, and P60's sampling, keep their words and are known issues. The brief's figures of speed and scale are targets, which `docs/performance.md` reports.
+
+## Contradictions
+
+The same model found 19 places where two documents disagreed. No promise was reworded to settle one.
+
+| About | Settled so |
+|---|---|
+| 5xx means "did not run" | That is of a synchronous `Invoke`, as P9's heading says. URLs and events answer as Lambda's do |
+| "At least once" | The guide names dead letters, as P30 does |
+| A deploy at a concurrency of 0 | It fails, and all three say so |
+| A tenant's move (P54); retiring a paused worker (P3); a takeover's wait (P39); failures in the lab (P71) | Known issues |
+| Old roles at a cut-off front-end (P21); unknown roles (P121) | Fixed |
+| Restarts without etcd; who loses for memory; who holds the bucket's key | The looser page was wrong, and links to the exact one or repeats it |
+| `zone retire` "at once" (P85) | It frees the slots as it returns, and first waits out P84's 25 s, which keeps P3 |
+| `resume` "loses nothing" (P65) | Nothing that was accepted. A suspension refuses ticks as it refuses events |
+| Logs "in order" (P80) | A read is. A follower gets a late line late, since the other choices are to drop it or to hold all lines back |
+| 429 for a front-end's memory (P6); a mapping's change (P21); 255 interruptions (P36); records over 1 MiB (P37); a large deploy with a hung bucket (P88) | The promises say more than the product does. They are listed as having a known issue |
