@@ -19,8 +19,17 @@ from harness.bucket import stored_zips
 from harness.certificates import make_certificate
 from harness.code import go_program
 from harness.netns import in_network, private_machine, without_routes
-from harness.registry import AWS_CONFIG, INDEX, aws_layers, describe, layer_of, running_registry
-from harness.support import run
+from harness.registry import (
+    AWS_CONFIG,
+    INDEX,
+    aws_java_layers,
+    aws_layers,
+    describe,
+    layer_of,
+    old_glibc_layer,
+    running_registry,
+)
+from harness.support import require, run
 
 pytestmark = pytest.mark.xdist_group("container images")
 
@@ -38,7 +47,7 @@ def other(event, context):
 
 @pytest.fixture(scope="module")
 def machine():
-    aws_layers()  # It needs the package index.
+    aws_layers(), aws_java_layers(), old_glibc_layer()  # They need the package registries.
     with without_routes(), private_machine(GRANTED, UNGRANTED) as machine:
         yield machine
 
@@ -506,7 +515,6 @@ def test_publishing_after_a_failed_pull_gives_the_image_that_latest_runs(tenant,
     assert tenant.client.publish_version(**SAMPLE)["Version"] == version["Version"]
 
 
-@pytest.mark.xfail(reason="journal/bugs/image_loses_linked_folders.md")
 @pytest.mark.parametrize(
     "files",
     [
@@ -519,6 +527,43 @@ def test_an_image_may_link_its_run_folder_or_a_device(files, tenant, registry):
     deploy(tenant, registry.push("aws:unusual", *aws_layers(), layer, Cmd=["app.handler"], **AWS_CONFIG))
 
     assert tenant.invoke(event={"at": "open('/run/shop').read()"}).result == "open"
+
+
+def test_an_image_can_write_to_a_run_folder_that_is_a_link_to_tmp(tenant, registry):
+    layer = layer_of({"run": (tarfile.SYMTYPE, "/tmp"), "var/task/app.py": LOOKS_AROUND})
+    deploy(tenant, registry.push("aws:writable", *aws_layers(), layer, Cmd=["app.handler"], **AWS_CONFIG))
+
+    assert tenant.invoke(event={"at": "os.mkdir('/run/shop') or os.listdir('/tmp')"}).result == ["shop"]
+
+
+def test_an_image_with_an_old_glibc_can_open_its_output_and_meminfo(tenant, registry):
+    require("micromamba")
+    deploy(tenant, registry.push("old:1", old_glibc_layer(), Entrypoint=["/main"]), MemorySize=128)
+
+    assert "exited without providing a reason" in tenant.invoke().error["errorMessage"]
+    eventually(lambda: "MemTotal: 131072 kB" in tenant.cli("logs", "sample").stdout)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/old_images_cannot_open_their_output.md")
+def test_so_can_one_that_does_not_load_our_library(tenant, registry):
+    """That is so with musl, and in a static program."""
+    layer = layer_of({"etc/ld.so.preload": "", "var/task/app.py": LOOKS_AROUND})
+    deploy(tenant, registry.push("aws:bare", *aws_layers(), layer, Cmd=["app.handler"], **AWS_CONFIG))
+
+    assert tenant.invoke(event={"at": "open('/proc/meminfo').read(8)"}).result == "MemTotal"
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/deploy_puts_java_without_its_jar_live.md")
+def test_an_images_java_handler_that_cannot_be_loaded_never_goes_live(tenant, registry, tmp_path):
+    # That class has no constructor without arguments.
+    config = {"Entrypoint": ["/var/runtime/bootstrap"], "Env": ["_HANDLER=java.io.File::getName"]}
+    uri = registry.push("java:1", *aws_java_layers(), **config)
+    project = f'name = "till"\nimage = "{uri}"\nalias = "live"\ntimeout_s = 60\nmemory_mb = 512\n'
+    (tmp_path / "lanternfish.toml").write_text(project)
+
+    deployed = tenant.cli("deploy", tmp_path, check=False)
+
+    assert "no public zero-argument constructor" in deployed.stderr, tenant.invoke("till:live").payload
 
 
 def test_deploying_an_image_again_stores_the_parts_that_the_bucket_has_lost(tenant, registry):

@@ -12,4 +12,16 @@
 
 **Test:** `test_deploy_trial.py::test_a_java_handler_that_cannot_be_loaded_never_goes_live`.
 
-**Cost:** The three Java images are built anew, with the compiler of the Java that runs Maven. A container image or an added runtime brings its own client, which is not changed, so the trial still passes there.
+**Cost:** The three Java images are built anew, with the compiler of the Java that runs Maven.
+
+## Open for images and added runtimes
+
+Those bring their own client. Until its first event, AWS's does the same for a handler that it could not load as for one that it could: it prints nothing, and asks for an event. So only an invoke tells them apart, and
+`deploy` may not run a sound handler on an event of its own making. That leaves changing the client. Both ways were tried on OpenJDK 17, with client 2.10.1, outside a sandbox.
+
+| Tried | Result |
+|---|---|
+| Putting our class first, by `-Xbootclasspath/a` in `JAVA_TOOL_OPTIONS` | `NoClassDefFoundError`: the boot loader can't see the client's interface. Every JVM also prints that it picked the option up |
+| Replacing the class in the image's jar | A JVM with a class archive of that jar and `-Xshare:on` no longer starts. That would break working images to catch broken ones |
+
+`test_an_images_java_handler_that_cannot_be_loaded_never_goes_live` is expected to fail.

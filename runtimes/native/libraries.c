@@ -12,7 +12,7 @@
 #define SYSCALL_DISTANCE 64
 
 bool is_runtimes_library(const char *path) {
-  static const char *const folders[] = {"/usr/", "/lib/", "/lib64/", "/var/lang/", "/var/runtime/", "/run/lanternfish/"};
+  static const char *const folders[] = {"/usr/", "/lib/", "/lib64/", "/var/lang/", "/var/runtime/", "/.lanternfish/"};
   for (size_t index = 0; index < COUNT(folders); index++)
     if (starts_with(path, folders[index])) return true;
   return !*path;

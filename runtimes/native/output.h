@@ -3,6 +3,7 @@
 #include <stdbool.h>
 #include <stdint.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #define FRAME_HEADER_BYTES 13
@@ -16,7 +17,7 @@ static inline bool is_log_socket(int fd) {
 }
 
 static inline void make_frame_header(char *header, size_t length) {
-  uint64_t fields = (uint64_t)gettid() << 16 | length;
+  uint64_t fields = (uint64_t)syscall(SYS_gettid) << 16 | length;
   for (int at = FRAME_HEADER_BYTES - 1; at > 0; at--, fields >>= 4) header[at] = "0123456789abcdef"[fields & 15];
   header[0] = '\xfd';
 }

@@ -27,6 +27,11 @@
 
 #include "draws.h"
 
+// A container image may have a glibc as old as 2.17, so this library uses nothing newer. Until 2.34, this is in libdl.
+#ifdef __x86_64__
+__asm__(".symver dlsym, dlsym@GLIBC_2.2.5");
+#endif
+
 // glibc's other names for what is replaced here. `dlsym` may allocate, and allocators call these as they start.
 FILE *_IO_fopen(const char *, const char *);
 int __fcntl(int, int, ...);
@@ -152,7 +157,7 @@ EXPORT clock_t clock(void) {
 EXPORT void *dlopen(const char *path, int flags) {
   void *(*load)(const char *, int) = dlsym(RTLD_NEXT, "dlopen");
   // This must stay a tail call: glibc finds the caller's RUNPATH and $ORIGIN by the return address.
-  return load(path && !strcmp(path, LIBC_SO) ? "/run/lanternfish/preload.so" : path, flags);
+  return load(path && !strcmp(path, LIBC_SO) ? "/.lanternfish/preload.so" : path, flags);
 }
 
 static void note_opened(const void *caller, const char *path) {

@@ -7,11 +7,12 @@
 #include <sys/sendfile.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 EXPORT ssize_t sendfile(int to, int from, off_t *offset, size_t count) {
   struct stat source;
-  if (fstat(from, &source)) return -1;
+  if (syscall(SYS_fstat, from, &source)) return -1;
   if (!S_ISREG(source.st_mode)) return errno = EINVAL, -1;
   char buffer[16 << 10];
   off_t start = offset ? *offset : lseek(from, 0, SEEK_CUR);

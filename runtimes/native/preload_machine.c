@@ -68,7 +68,7 @@ static void write_meminfo(int fd) {
 static void write_cpuinfo(int fd) {
   for (long cpu = 0, count = cpus(); cpu < count; cpu++) {
     dprintf(fd, "processor\t: %ld\n", cpu);
-    copy_file(fd, "/run/lanternfish/processor");
+    copy_file(fd, "/.lanternfish/processor");
     dprintf(fd, "physical id\t: 0\nsiblings\t: %ld\ncore id\t\t: %ld\ncpu cores\t: %ld\n\n", count, cpu, count);
   }
 }
@@ -147,7 +147,7 @@ int generate_file(const void *caller, const char *path, int flags) {
   const struct proc_file *file = find_file(path);
   // A template could not tell whose reading of the clock that was. Node then asks the kernel, which is watched.
   if (lanternfish_draw_observer && file && file->write == write_uptime) return -1;
-  int fd = file ? memfd_create(path, flags & O_CLOEXEC ? MFD_CLOEXEC : 0) : -1;
+  int fd = file ? syscall(SYS_memfd_create, path, flags & O_CLOEXEC ? MFD_CLOEXEC : 0) : -1;
   if (fd < 0) return -1;
   if (lanternfish_draw_observer && file->write == write_uuid) lanternfish_draw_observer(caller, DRAW_FROM_DEVICE, 0);
   if (file->write)

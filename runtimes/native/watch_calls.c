@@ -95,7 +95,7 @@ static const char *calling_library(const struct stack *stack) {
     Dl_info library;
     if (!dladdr(stack->callers[index], &library)) break;
     const char *name = basename(library.dli_fname);
-    if (!starts_with(name, "linux-vdso") && !starts_with(name, "libc.so") && strcmp(library.dli_fname, "/run/lanternfish/preload.so"))
+    if (!starts_with(name, "linux-vdso") && !starts_with(name, "libc.so") && strcmp(library.dli_fname, "/.lanternfish/preload.so"))
       return library.dli_fname;
   }
   return "";

@@ -9,13 +9,15 @@ import shutil
 import subprocess
 import sys
 import tarfile
+import tempfile
 from contextlib import contextmanager, nullcontext
+from pathlib import Path
 
 import urllib3
 
 from .cluster import BINARY
 from .netns import in_network
-from .support import exclusively, require, run
+from .support import ROOT, exclusively, require, run
 
 MANIFEST = "application/vnd.oci.image.manifest.v1+json"
 INDEX = "application/vnd.oci.image.index.v1+json"
@@ -33,6 +35,15 @@ AWS_CONFIG = {
     "WorkingDir": "/var/task",
     "Env": ["PATH=/usr/bin:/bin", "LAMBDA_TASK_ROOT=/var/task", "LAMBDA_RUNTIME_DIR=/var/runtime"],
 }
+
+
+PRINTS_MEMINFO = """#include <fcntl.h>
+#include <unistd.h>
+__attribute__((force_align_arg_pointer)) void _start(void) {
+    static char text[4096];
+    _exit(write(open("/dev/stdout", O_WRONLY), text, read(open("/proc/meminfo", O_RDONLY), text, sizeof text)) <= 0);
+}
+"""
 
 
 def layer_of(files, compression=1):
@@ -67,6 +78,44 @@ def aws_layers():
     files = {f"var/runtime/{path.relative_to(folder)}": path.read_bytes() for path in files}
     scripts = {"lambda-entrypoint.sh": AWS_ENTRY_POINT, "var/runtime/bootstrap": AWS_BOOTSTRAP}
     return base_layer(), layer_of(files | scripts)
+
+
+@functools.cache
+def old_glibc_layer():
+    """glibc 2.17, and at /main a program for it that prints /proc/meminfo on /dev/stdout. It is None without micromamba."""
+    if not shutil.which("micromamba"):
+        return None
+    with tempfile.TemporaryDirectory() as scratch:
+        prefix, source = Path(scratch, "glibc"), Path(scratch, "main.c")
+        channel = "--override-channels", "--channel", "conda-forge"
+        run(
+            "micromamba",
+            "create",
+            "--yes",
+            "--no-deps",
+            *channel,
+            "--prefix",
+            prefix,
+            "sysroot_linux-64=2.17",
+        )
+        libraries = prefix / "x86_64-conda-linux-gnu/sysroot/lib64"
+        source.write_text(PRINTS_MEMINFO)
+        run("cc", "-nostdlib", "-o", prefix / "main", source, libraries / "libc.so.6")
+        names = "ld-linux-x86-64.so.2", "libc.so.6", "libdl.so.2"
+        files = {f"lib64/{name}": libraries / name for name in names} | {"main": prefix / "main"}
+        return layer_of({name: path.read_bytes() for name, path in files.items()})
+
+
+@functools.cache
+def aws_java_layers():
+    """Our image for Java, but with the client as AWS publishes it."""
+    (archive,) = BINARY.with_name("runtimes").glob("java21-*")
+    client = (ROOT / "runtimes/images/locks/java-client.lock").read_text().split()[2]
+    with tempfile.TemporaryDirectory() as scratch:
+        copy = "org.apache.maven.plugins:maven-dependency-plugin:3.8.1:copy"
+        run("mvn", "--batch-mode", copy, f"-Dartifact={client}", "-DoutputDirectory=.", cwd=scratch)
+        (jar,) = Path(scratch).glob("*.jar")
+        return archive.read_bytes(), layer_of({f"var/runtime/lib/{jar.name}": jar.read_bytes()})
 
 
 def describe(blob, media_type="application/vnd.oci.image.layer.v1.tar+gzip"):

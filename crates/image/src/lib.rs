@@ -22,7 +22,7 @@ pub use added::{AddedImages, flatten};
 use anyhow::{Context, Result, ensure};
 pub use cache::{built_in, export, find, is_available_offline, prepare, progress};
 pub use python_tools::{export_uv, pip, python_release, uv};
-pub use tree::{BUNDLED_CA_CERTIFICATES, LANGUAGE_COMMANDS, MACHINE_FILES_DIR};
+pub use tree::{BUNDLED_CA_CERTIFICATES, LANGUAGE_COMMANDS, MACHINE_FILES_DIR, MACHINE_FILES_LINK};
 
 /// Where AWS's images, Docker's and Debian's keep their programs.
 pub const PROGRAM_DIRS: [&str; 3] = ["/var/lang/bin", "/usr/local/bin", "/usr/bin"];

@@ -22,8 +22,10 @@ const LEFT_OUT: [&str; 5] =
 const MERGED_DIRS: [&str; 4] = ["bin", "sbin", "lib", "lib64"];
 const MAX_LINKS_FOLLOWED: usize = 40;
 
-/// Where a sandbox has the files that its worker supplies.
-pub const MACHINE_FILES_DIR: &str = "/run/lanternfish";
+/// Where a sandbox has the files that its worker supplies. It is at the top, so that no link of a container image's is on the way.
+pub const MACHINE_FILES_DIR: &str = "/.lanternfish";
+/// The name by which runtimes' images know that folder. Different releases share those.
+pub const MACHINE_FILES_LINK: &str = "/run/lanternfish";
 /// In every image, each of these is a link to the file in that folder whose name is given.
 const MACHINE_FILES: [(&str, &str); 10] = [
     ("/etc/passwd", "passwd"),
@@ -56,7 +58,7 @@ pub fn create(root: &Path, fill: impl FnOnce(&Path) -> Result<()>) -> Result<()>
         }
         fill(&draft)?;
         for (path, name) in MACHINE_FILES {
-            link(&draft, path, Path::new(MACHINE_FILES_DIR).join(name))?;
+            link(&draft, path, Path::new(MACHINE_FILES_LINK).join(name))?;
         }
         open_to_all(&draft)?;
         rustix::fs::syncfs(File::open(&draft)?)?;

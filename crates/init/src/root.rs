@@ -8,7 +8,7 @@ use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow};
-use image::{BUNDLED_CA_CERTIFICATES, LANGUAGE_COMMANDS, MACHINE_FILES_DIR};
+use image::{BUNDLED_CA_CERTIFICATES, LANGUAGE_COMMANDS, MACHINE_FILES_DIR, MACHINE_FILES_LINK};
 use linux::{message, sys};
 use rustix::fs::{CWD, FileType, Mode, mknodat};
 use rustix::mount::{self, MountFlags, MountPropagationFlags, UnmountFlags};
@@ -28,7 +28,7 @@ pub const HOST_NAME: &str = "sandbox";
 pub const USER: u32 = 993;
 
 const DEVICES: [&str; 5] = ["/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom"];
-const LINKS: [(&str, &str); 14] = [
+const LINKS: [(&str, &str); 15] = [
     ("/bin", "usr/bin"),
     ("/sbin", "usr/sbin"),
     ("/lib", "usr/lib"),
@@ -40,6 +40,7 @@ const LINKS: [(&str, &str); 14] = [
     ("/dev/stdout", "/proc/self/fd/1"),
     ("/dev/stderr", "/proc/self/fd/2"),
     ("/dev/shm", "/tmp"),
+    (MACHINE_FILES_LINK, MACHINE_FILES_DIR),
     // Node's `import` ignores NODE_PATH, but searches the folders above /var/task. So it finds layers, and then the SDK.
     ("/var/node_modules", node_modules::NEAR_LINK),
     ("/node_modules", node_modules::FAR_LINK),
@@ -135,6 +136,7 @@ fn add_machine_files(setup: &Setup) -> anyhow::Result<()> {
         ("resolv.conf", format!("nameserver {}\n", network::NAME_SERVER.ip())),
         ("processor", describe_processor()),
         ("ld.so.preload", format!("{MACHINE_FILES_DIR}/preload.so\n")),
+        (image::container::PRELOADS_WITH_LIBDL, format!("libdl.so.2 {MACHINE_FILES_DIR}/preload.so\n")),
     ];
     files.iter().try_for_each(|(name, text)| fs::write(path_of(name)?, text))?;
     fs::write(path_of("preload.so")?, crate::native::PRELOAD)?;

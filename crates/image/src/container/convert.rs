@@ -97,10 +97,7 @@ impl<F: FnMut(Vec<u8>) -> io::Result<()>> Converter<F> {
                     is_executable,
                 })?;
             }
-            // Devices and pipes are left out, but still replace what was there.
-            (_, EntryType::Char | EntryType::Block | EntryType::Fifo) => {
-                self.tree.hide(folder, Some(name))?
-            }
+            (_, EntryType::Char | EntryType::Block | EntryType::Fifo) => self.tree.add_omitted(&path)?,
             _ => {}
         }
         std::mem::take(&mut self.tree.steps).iter().try_for_each(|step| self.write(step, entry))

@@ -48,6 +48,8 @@ enum Kind {
     /// Shared by its hard links.
     File(Rc<()>),
     Symlink(Rc<[u8]>),
+    /// A device or a pipe. It is not made, but it replaces what was there, and a hard link may name it.
+    Omitted,
 }
 
 impl FileTree {
@@ -106,11 +108,16 @@ impl FileTree {
         self.replace(path, Kind::Symlink(target.into()), |path| Step::Symlink { path, target: target.into() })
     }
 
+    pub fn add_omitted(&mut self, path: &[Rc<[u8]>]) -> Result<()> {
+        self.insert(path, Kind::Omitted)
+    }
+
     pub fn add_hard_link(&mut self, path: &[Rc<[u8]>], original: &[u8]) -> Result<()> {
         let original = self.resolve(original)?;
         match self.find(&original) {
             Some(_) if original == path => Ok(()),
             Some(Kind::Symlink(target)) => self.add_symlink(path, &target.clone()),
+            Some(Kind::Omitted) => self.add_omitted(path),
             Some(Kind::File(links)) if !original.starts_with(path) => {
                 ensure!(Rc::strong_count(links) < MAX_HARD_LINKS, "its file has too many hard links");
                 let step = |path| Step::HardLink { path, original: joined(&original) };
@@ -143,13 +150,17 @@ impl FileTree {
     }
 
     fn replace(&mut self, path: &[Rc<[u8]>], kind: Kind, step: impl FnOnce(PlainPath) -> Step) -> Result<()> {
+        self.insert(path, kind).map(|()| self.steps.push(step(joined(path))))
+    }
+
+    fn insert(&mut self, path: &[Rc<[u8]>], kind: Kind) -> Result<()> {
         let (name, parents) = path.split_last().context("it would replace the root")?;
         let (layer, mut steps) = (self.layer, Vec::new());
         let folder = self.make_folders(parents)?;
         Removal { below_layer: usize::MAX, path: parents.to_vec(), steps: &mut steps }
             .apply(folder, Some(name));
         folder.insert(name.clone(), Node { layer, kind });
-        self.steps.extend(steps.into_iter().chain([step(joined(path))]));
+        self.steps.extend(steps);
         self.entries += 1;
         self.text_bytes += path.iter().map(|name| name.len()).sum::<usize>();
         ensure!(self.entries <= MAX_ENTRIES, "the image has over {MAX_ENTRIES} files and folders");
@@ -197,7 +208,9 @@ impl Removal<'_> {
             let within = node.folder().map(|inner| self.apply(inner, None));
             if node.layer < self.below_layer {
                 let step = if within.is_some() { Step::RemoveFolder } else { Step::RemoveFile };
-                self.steps.push(step(joined(&self.path)));
+                if !matches!(node.kind, Kind::Omitted) {
+                    self.steps.push(step(joined(&self.path)));
+                }
                 folder.remove(&name);
             }
             self.path.pop();

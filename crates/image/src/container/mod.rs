@@ -13,7 +13,7 @@ mod unpack;
 pub use convert::{Converter, DiskUse};
 pub use parts::MAX_PART_BYTES;
 use serde::{Deserialize, Serialize};
-pub use unpack::{MOUNT_POINTS, make_working_directory, unpack};
+pub use unpack::{MOUNT_POINTS, PRELOADS_WITH_LIBDL, make_working_directory, unpack};
 
 /// Relative to the root, and through real folders only.
 type PlainPath = Vec<u8>;

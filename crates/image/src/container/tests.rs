@@ -71,6 +71,15 @@ fn a_device_hides_a_lower_file_and_a_sparse_file_of_pax_is_refused() {
 }
 
 #[test]
+fn a_hard_link_to_a_device_is_left_out_too_and_later_layers_can_replace_both() {
+    let devices = [(Char, "dev/null", ""), (Link, "twin", "dev/null"), (Link, "third", "twin")];
+    let (_outside, root) =
+        unpacked(&[&devices, &[(Regular, ".wh.dev", ""), (Regular, "third", "new")]]).unwrap();
+
+    assert!(!root.join("twin").exists() && root.join("third").is_file());
+}
+
+#[test]
 fn layers_are_applied_as_the_specification_says() {
     let lower = [
         (Regular, "./usr/lib/old", "1"),

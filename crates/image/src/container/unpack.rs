@@ -13,12 +13,14 @@ use memchr::memmem;
 use rustix::fs::{self as at, AtFlags, Mode, OFlags, ResolveFlags};
 
 use super::Step;
-use crate::{Image, MACHINE_FILES_DIR, tree};
+use crate::{Image, MACHINE_FILES_DIR, MACHINE_FILES_LINK, tree};
 
 /// A sandbox's init mounts its own folders on these. Each is a real folder, whatever the image has there.
 pub const MOUNT_POINTS: [&str; 4] = ["/proc", "/tmp", "/dev", MACHINE_FILES_DIR];
 /// In `/etc`, each is replaced by the worker's.
 const MACHINE_FILES: [&str; 4] = ["passwd", "group", "hosts", "resolv.conf"];
+/// The worker's `ld.so.preload` for a glibc before 2.34.
+pub const PRELOADS_WITH_LIBDL: &str = "ld.so.preload-with-libdl";
 /// They are not counted in the image's size.
 const MAX_ADDED_FOLDERS: usize = 32;
 const MAX_LIBC_BYTES: u64 = 16 << 20;
@@ -39,16 +41,24 @@ pub fn unpack(parts: impl Read, root: &Path, preload: &[u8]) -> Result<()> {
         input.read_exact(&mut encoded)?;
         apply(&folder, postcard::from_bytes(&encoded)?, &mut input)?;
     }
-    for dir in ["/etc", "/run"].into_iter().chain(MOUNT_POINTS) {
+    for dir in ["/etc"].into_iter().chain(MOUNT_POINTS) {
         let found = if dir == "/etc" { tree::resolve(root, dir.as_ref()).ok() } else { None };
         if !found.unwrap_or(root.join(&dir[1..])).symlink_metadata().is_ok_and(|found| found.is_dir()) {
             make_folder(&tree::vacate(root, dir)?)?;
         }
     }
-    let preloads = tree::resolve(root, "/etc".as_ref())?.join("ld.so.preload").symlink_metadata().is_err()
-        && can_load(root, preload);
-    for name in MACHINE_FILES.into_iter().chain(preloads.then_some("ld.so.preload")) {
-        tree::link(root, &format!("/etc/{name}"), Path::new(MACHINE_FILES_DIR).join(name))?;
+    // It may have been built on a runtime's image.
+    if root.join("run").symlink_metadata().ok().is_none_or(|found| found.is_dir()) {
+        if !root.join("run").exists() {
+            make_folder(&root.join("run"))?;
+        }
+        tree::link(root, MACHINE_FILES_LINK, MACHINE_FILES_DIR)?;
+    }
+    let has_own_preloads = Image::at(root).locate("/etc/ld.so.preload").is_some();
+    let preloads =
+        choose_preloads(root, preload).filter(|_| !has_own_preloads).map(|ours| ("ld.so.preload", ours));
+    for (name, ours) in MACHINE_FILES.map(|name| (name, name)).into_iter().chain(preloads) {
+        tree::link(root, &format!("/etc/{name}"), Path::new(MACHINE_FILES_DIR).join(ours))?;
     }
     Ok(())
 }
@@ -107,13 +117,19 @@ fn make_folder(path: &Path) -> Result<()> {
     Ok(at::chmod(path, OPEN_TO_ALL)?)
 }
 
-/// Whether the image has a glibc with every symbol version that `library` names. With an older one, no program would start.
-fn can_load(root: &Path, library: &[u8]) -> bool {
+/// Which of the worker's lists suits the image. None does unless its glibc has every symbol version that `library` names, or no
+/// program would start.
+fn choose_preloads(root: &Path, library: &[u8]) -> Option<&'static str> {
     let (image, mut libc) = (Image { root: root.into() }, Vec::new());
-    let found = image.library_dirs().find_map(|dir| image.locate(Path::new(dir).join("libc.so.6")));
+    let dirs = || image.library_dirs().chain(["/lib/x86_64-linux-gnu", "/lib64"]);
+    let find = |name| dirs().find_map(|dir| image.locate(Path::new(dir).join(name)));
+    File::open(find("libc.so.6")?).ok()?.take(MAX_LIBC_BYTES).read_to_end(&mut libc).ok()?;
+    let has = |version: &[u8]| memmem::find(&libc, version).is_some();
     let mut versions =
         library.split_inclusive(|byte| *byte == 0).filter(|text| text.starts_with(b"GLIBC_2."));
-    found.is_some_and(|path| {
-        File::open(path).and_then(|it| it.take(MAX_LIBC_BYTES).read_to_end(&mut libc)).is_ok()
-    }) && versions.all(|version| memmem::find(&libc, version).is_some())
+    match versions.all(has) && has(b"GLIBC_2.17\0") {
+        true if has(b"GLIBC_2.34\0") => Some("ld.so.preload"),
+        true => find("libdl.so.2").map(|_| PRELOADS_WITH_LIBDL),
+        false => None,
+    }
 }
