@@ -13,7 +13,7 @@ wrong: clones repeated UUIDs, charged a priming order 120 times, sent Redis comm
 
 A few draws need no accepting. They are recognized by the source around them, so a release that changes it falls back: the AWS SDKs' ID for each request, boto3's idempotency
 tokens, the `ObjectId`s of `mongodb` and of Mongoose 6 and later, the keys that Fastify, core-js, `rich` and Python's OpenTelemetry API make for their own use, what `cuid2` (so superagent) draws as it
-loads, and the seeds of Rust's hash tables. So are the names that Python's `tempfile` makes, since each clone has its own `/tmp`: don't use one as an ID.
+loads, and the seeds of Rust's hash tables.
 
 `uuid`'s `v4`, `nanoid` 3 and 5, `uid/secure`, `uuidv7` and `dd-trace`'s
 trace IDs must be accepted, but do not repeat, because each clone refills their pools of random bytes. No other buffer is ever changed.

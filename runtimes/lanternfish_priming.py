@@ -1,4 +1,4 @@
-"""Finishes the asyncio work that priming left, which every clone would otherwise carry out."""
+"""Finishes the asyncio work that priming left, and looks for queued work. Every clone would otherwise carry it out."""
 
 import os
 import sys
@@ -11,6 +11,8 @@ TURN_S = 0.01
 
 # By ID, since timers that are due together compare as equal. It is None if there was no priming.
 work_of_import = None
+# Each queue, and how many items the import left in it.
+queued_by_import: dict[int, tuple[object, int]] = {}
 
 
 def begin():
@@ -18,6 +20,7 @@ def begin():
     global work_of_import
     os.environ["LANTERNFISH_PRIMING"] = "1"
     work_of_import = {id(work): work for loop in open_loops() if is_standard(loop) for work in work_on(loop)}
+    queued_by_import.update(queues())
 
 
 def finish():
@@ -31,13 +34,29 @@ def finish():
             return f"it has an event loop whose timers can't be seen ({type(unknown[0]).__module__})"
         left = {loop: work for loop in loops for work in work_on(loop) if id(work) not in work_of_import}
         if not left:
-            return None
+            return find_queued_work()
         for loop, work in left.items():
             # Only another thread could be running it.
             if loop.is_running() or time.monotonic() > deadline:
                 return describe(work)
             loop.call_later(TURN_S, loop.stop)
             loop.run_forever()
+
+
+def find_queued_work() -> str | None:
+    for key, (queue, length) in queues().items():
+        if length > queued_by_import.get(key, (None, 0))[1]:
+            return f"it left work in a queue ({type(queue).__name__})"
+    queued_by_import.clear()
+    return None
+
+
+def queues() -> dict[int, tuple[object, int]]:
+    """A `LifoQueue` is passed over, since that is how libraries keep their idle connections."""
+    kinds = ("queue", "Queue"), ("queue", "SimpleQueue"), ("asyncio", "Queue")
+    found = [it for kind in kinds for it in instances_of(*kind) if "Lifo" not in type(it).__name__]
+    buffers = instances_of("logging.handlers", "BufferingHandler")
+    return {id(it): (it, it.qsize()) for it in found} | {id(it): (it, len(it.buffer)) for it in buffers}
 
 
 def open_loops():

@@ -317,7 +317,8 @@ def note_draw():
         return
     frame = sys._getframe(1)
     while frame.f_back and (frame.f_globals is globals() or is_standard(frame)):
-        if frame.f_code.co_name == "<module>" or frame.f_globals.get("__name__") == "tempfile":
+        # The second is `tempfile`'s, which tries a folder with a file that it deletes at once.
+        if frame.f_code.co_name in ("<module>", "_get_default_tempdir"):
             return
         if frame.f_code.co_name == "_call_with_frames_removed":
             # An extension module is being imported. It has no frames of its own.

@@ -631,6 +631,27 @@ def test_a_seed_from_what_ordinary_imports_also_read_differs_in_clones(tenant, k
     assert len({answer["value"] for answer in answers}) == len(answers)
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/priming_work_runs_in_clones.md")
+def test_work_that_priming_left_in_a_plain_list_is_not_in_a_clone(tenant):
+    event = json.dumps({"nap": 0, "expression": "orders.append('made up')"})
+
+    assert (
+        Function(tenant, "orders = []", {"priming-event.json": event}).invoke("orders").result["value"] == []
+    )
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/small_differences_of_clones.md")
+def test_default_clones_differ_in_their_hashes_or_addresses_as_fresh_processes_do(tenant):
+    function = Function(tenant, snap_start=False)
+    eventually(
+        lambda: tenant.http("GET", "/lanternfish/v1/functions/sample/template").json()["state"] == "ready"
+    )
+
+    answers = function.first_answers(3, "str([hash('a'), id(os)])")
+
+    assert len({answer["value"] for answer in answers}) == len(answers)
+
+
 def test_a_version_whose_clones_die_as_they_start_falls_back_and_fails_no_invoke(tenant):
     function = Function(tenant, "import os; os.register_at_fork(after_in_child=lambda: os._exit(1))")
 

@@ -23,3 +23,8 @@ Three more were tried, and each has a case in the second test:
 - **The log stream's name in Node.** `process.env` refuses a getter. With a proxy in its place, `structuredClone(process.env)` and passing it as a `Worker`'s data threw `DataCloneError` (Node 20).
 - **The `Date` of a `vm` context that is a proxy,** or no plain object. It can be reached only through the function's own traps. Watching it failed working versions, whose trap answered `undefined` or refused
   the write, and showed a `Date` to one that records assignments. That was undone.
+
+## Names from `tempfile`
+
+**Fixed.** `tempfile.mkdtemp()` at import gave every clone the same name, with no warning. That draw was seen, and excused because each clone has its own `/tmp`. But a name can also become an object's key. It now counts as any draw does,
+but for the file by which `gettempdir` tries a folder. Such a version falls back to a default template until the tenant accepts the draw. `a_python_draw_prevents_cloning_until_it_is_accepted` has the case.

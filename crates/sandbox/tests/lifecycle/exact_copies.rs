@@ -89,6 +89,7 @@ async fn a_python_draw_prevents_cloning_until_it_is_accepted(bench: &Bench) {
     for (setup, place, name) in [
         ("first = random.randint(0, 9)", "app.py:2", "app"),
         ("random.seed(7)", "app.py:2", "app"),
+        ("import tempfile; folder = tempfile.mkdtemp()", "app.py:2", "app"),
         ("generator = random.Random(time.time_ns())", "app.py:2", "app"),
         ("pool = os.getrandom(16)", "app.py:2", "app"),
         ("pool = ssl.RAND_bytes(16)", "app.py:2", "app"),
@@ -106,7 +107,7 @@ async fn a_python_draw_prevents_cloning_until_it_is_accepted(bench: &Bench) {
         bench.snap_start("app.py", &evaluating(&accepted)).await.expect(&accepted);
     }
 
-    let harmless = "import multiprocessing, random, secrets, ssl, tempfile; tempfile.mkdtemp(); ssl.create_default_context()";
+    let harmless = "import multiprocessing, random, secrets, ssl, tempfile; tempfile.gettempdir(); ssl.create_default_context()";
     bench.snap_start("app.py", &evaluating(harmless)).await.unwrap();
 }
 

@@ -15,6 +15,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         a_handler_that_throws_or_ruins_its_template_is_still_cloned,
         work_that_priming_left_ends_in_the_template_and_can_tell,
         no_kind_of_work_that_priming_left_runs_in_a_clone,
+        a_handler_that_leaves_work_in_a_queue_is_not_primed,
         the_timeout_of_a_request_that_has_ended_does_not_prevent_priming,
         a_handler_that_draws_is_primed_only_if_that_is_accepted,
     ];
@@ -205,6 +206,28 @@ exports.handler = async (order) => {
             (json!(["real"]), None),
             "{start}"
         );
+    }
+}
+
+async fn a_handler_that_leaves_work_in_a_queue_is_not_primed(bench: &Bench) {
+    for (queue, add, count) in [
+        ("queue.Queue()", "put(order)", "qsize()"),
+        ("queue.SimpleQueue()", "put(order)", "qsize()"),
+        ("asyncio.Queue()", "put_nowait(order)", "qsize()"),
+        ("logging.handlers.BufferingHandler(99)", "emit(order)", "buffer.__len__()"),
+    ] {
+        let source = format!(
+            "import asyncio, logging.handlers, queue
+orders = {queue}
+def handler(order, context): orders.{add}; return orders.{count}
+handler('of the import', None)"
+        );
+        let template = primed(bench, "app.py", &source).await;
+        assert_eq!(first_answer(bench, &template).await, 2, "{queue}");
+        assert!(template.warning().unwrap().contains("it left work in a queue"));
+
+        let leaves_nothing = primed(bench, "app.py", &format!("{source}\nhandler = lambda *_: 0")).await;
+        assert_eq!(leaves_nothing.warning(), None);
     }
 }
 
