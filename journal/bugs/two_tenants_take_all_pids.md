@@ -20,3 +20,21 @@ Ports can't be taken back at all. If each tenant may use a part p of them, six h
 **Tried:** b1677e6 set each tenant's `pids.max`, ten times a second, to two thirds of what the others left. Two tenants then left room for a third, but four did not. And
 under a limit of 400, a run beside one idle hog could start only 37 to 61 threads where it had 81, and one that was alone 117 to 150 where it had 197. So one neighbour could now fail an invoke that
 had run, and it was undone. Pids can't be taken back without killing runs. More source ports would need an address for each tenant. Dividing `pid_max` among workers would leave a tenant about 150 Node sandboxes with the kernel's default.
+
+## Several workers on one machine
+
+**Fixed for threads and ordinary processes.** Each worker let a tenant have 5,461 tasks of a `pid_max` of 32,768, so on six it could take all. Now a tenant that is not small may grow, in each round, only by its worker's part of what
+the machine has free, less an eighth. A sale that needs more than seven eighths now meets its own limit there. `a_tenants_threads_on_all_of_a_machines_workers_leave_an_eighth_of_its_numbers` tests the rule, with no kernel, since a real run would starve the machine.
+
+Numbers that only dead leaders hold are in no count, and 28 workers' allowances for a small tenant still add up to all of it.
+
+## While a worker is paused
+
+**Open.** A limit that was lent for threads stays while its worker is paused, and the tenant can swap them for processes that hold three numbers each. No fixed limit can do: a Node sale of 2,300 sandboxes needs 20,700 tasks, as many such
+processes would hold 50,600 numbers, and `pids.max` can't tell the two apart. `a_limit_that_was_lent_for_threads_and_not_renewed_is_safe_for_processes` is expected to fail. Nothing is lent under the `pid_max` that systemd sets.
+
+## Source ports before Linux 6.3
+
+**Open.** Those kernels can't hold `connect` to a range. The other way is to bind each socket to a port of the tenant's share, with `SO_REUSEADDR`. We tried that with plain sockets, in a network of 200 ports.
+After 200 ordinary connections to one server, another server could still be reached 200 times. After 200 bound ones it could not be reached at all, since `connect` passes over every port that has been bound.
+So tenants would use up the ports of the nodes' own links, where now they use up only one destination's.

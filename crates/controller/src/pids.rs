@@ -80,7 +80,7 @@ impl PidController {
     }
 
     pub fn cap_when_holding(&self, tasks: u64) -> u64 {
-        (tasks + self.lendable).max((self.limits.for_all_tenants(0) as f64 * SMALL_TENANT) as u64)
+        (tasks + self.lendable).max(self.limits.of_a_small_tenant())
     }
 }
 
@@ -116,6 +116,24 @@ impl PidLimits {
     /// A start waits until more than so many are free, since its runtime's forks can't wait.
     pub fn too_few_to_start(self) -> u64 {
         self.reserve().min(self.for_small_tenants() + self.for_one_start())
+    }
+
+    /// Each of a machine's workers counts on all of its numbers. So on each, a tenant that is not small may grow only by that worker's
+    /// part of what the machine has free, less an eighth. The other arguments are as for [`PidController::cap_of`].
+    pub fn cap_among(
+        self,
+        workers: u64,
+        machine_tasks: u64,
+        most: u64,
+        holds: impl FnOnce() -> u64,
+    ) -> Option<u64> {
+        let (part, small) =
+            ((self.numbers / 8 * 7).saturating_sub(machine_tasks) / workers, self.of_a_small_tenant());
+        (most > part.max(small)).then(|| (holds() + part).max(small))
+    }
+
+    pub fn of_a_small_tenant(self) -> u64 {
+        (self.for_all_tenants(0) as f64 * SMALL_TENANT) as u64
     }
 
     /// With only so many free, some are taken back.
@@ -269,4 +287,29 @@ fn tenants_that_take_all_that_they_can_in_turn_leave_a_small_one_some_before_any
         taken
     });
     assert_eq!(taken, [2000, 954, 3000 / 64]);
+}
+
+#[test]
+fn a_tenants_threads_on_all_of_a_machines_workers_leave_an_eighth_of_its_numbers() {
+    let limits = PidLimits { numbers: 32_768, tasks: 1 << 20 };
+    let each = limits.for_one_tenant(30);
+    for workers in [8, 16] {
+        let grow = |held, _| {
+            limits.cap_among(workers, workers * held, each, || held).map_or(each, |cap| cap.min(each))
+        };
+
+        assert!(workers * each > limits.numbers);
+        assert_eq!(workers * (0..50).fold(0, grow), limits.numbers / 8 * 7);
+    }
+}
+
+/// A known issue: journal/bugs/two_tenants_take_all_pids.md.
+#[test]
+#[should_panic = "too many"]
+fn a_limit_that_was_lent_for_threads_and_not_renewed_is_safe_for_processes() {
+    let limits = PidLimits { numbers: 32_768, tasks: 1 << 20 };
+    let machine = PidSample { tasks: 9 * 2300, processes: 2 * 2300, sandboxes: 2300 };
+    let further_tasks = limits.limit(2300, true, || Some((machine, machine.tasks))) - 3 * 2300;
+
+    assert!(4 * 2300 + MAX_NUMBERS_PER_TASK * further_tasks < limits.numbers, "too many");
 }

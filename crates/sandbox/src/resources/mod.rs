@@ -69,7 +69,7 @@ impl Resources {
             tenants: Tenants::new(),
             cpu: CpuSharing::new(workers_on_machine)?,
             memory: MemorySharing::new(&root, workers_on_machine)?,
-            pids: PidSharing::new(pid_limits),
+            pids: PidSharing::new(pid_limits, workers_on_machine as u64),
         };
         let thread = thread::Builder::new().name("resources".into()).spawn(move || {
             loop {

@@ -15,19 +15,27 @@ use super::{Tenant, Tenants, complain};
 pub(super) struct PidSharing {
     controller: PidController,
     limits: PidLimits,
+    workers_on_machine: u64,
     max_tasks: u64,
     last_round: Instant,
 }
 
 impl PidSharing {
-    pub fn new(limits: PidLimits) -> Self {
-        Self { controller: PidController::new(limits), limits, max_tasks: 0, last_round: Instant::now() }
+    pub fn new(limits: PidLimits, workers_on_machine: u64) -> Self {
+        Self {
+            controller: PidController::new(limits),
+            limits,
+            workers_on_machine,
+            max_tasks: 0,
+            last_round: Instant::now(),
+        }
     }
 
     pub fn run(&mut self, root: &OwnedCgroup, tenants: &mut Tenants) -> Option<PidReclaim> {
         let (limits, machine) = (self.limits, OnceCell::new());
+        let machine = || *machine.get_or_init(|| sample_machine(root.sandboxes()));
         let limit_of = |cgroup: &OwnedCgroup, is_tenant: bool| {
-            let sample = || machine.get_or_init(|| sample_machine(root.sandboxes())).zip(cgroup.tasks().ok());
+            let sample = || machine().zip(cgroup.tasks().ok());
             limits.limit(cgroup.sandboxes(), is_tenant, sample)
         };
         set_limit(root, &mut self.max_tasks, limit_of(root, false));
@@ -43,11 +51,10 @@ impl PidSharing {
             let holds = || {
                 cgroup.tasks().unwrap_or(limit).saturating_sub(root.tasks().unwrap_or(0).saturating_sub(used))
             };
-            set_limit(
-                cgroup,
-                max_tasks,
-                self.controller.cap_of(id, most, holds).map_or(limit, |cap| cap.min(limit)),
-            );
+            let among_workers = (self.workers_on_machine > 1 && most > limits.of_a_small_tenant())
+                .then(|| limits.cap_among(self.workers_on_machine, machine()?.tasks, most, holds));
+            let caps = [self.controller.cap_of(id, most, holds), among_workers.flatten()];
+            set_limit(cgroup, max_tasks, caps.into_iter().flatten().fold(limit, u64::min));
         }
         reclaim
     }

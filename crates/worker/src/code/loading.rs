@@ -19,6 +19,9 @@ const MAX_LOADS_PER_TENANT: u32 = 4;
 const IMAGE_OF_ALLOWANCE_KB: u32 = ALLOWANCE_KB / 8 * 3;
 /// One image may be loading for each so much of the shared memory.
 const MEMORY_PER_IMAGE_KB: u64 = 16 << 10;
+/// So many of those places are kept for images that unpack in seconds.
+const PLACES_FOR_SMALL_IMAGES: usize = 2;
+const SMALL_IMAGE_BYTES: u64 = 1 << 30;
 
 pub struct LoadingRoom {
     memory: Semaphore,
@@ -26,6 +29,7 @@ pub struct LoadingRoom {
     oversized: Semaphore,
     /// Between its parts an image keeps a thread and a decoder.
     images: Semaphore,
+    large_images: Semaphore,
     allowances: RefCell<HashMap<TenantId, Arc<Semaphore>>>,
 }
 
@@ -40,10 +44,12 @@ impl LoadingRoom {
     /// Loads may take a quarter of a small worker's memory, but one tenant's always leave room for another's.
     pub fn new(workers_bytes: u64) -> Self {
         let kilobytes = ((workers_bytes >> 10) / 4).clamp((ALLOWANCE_KB / 4 * 5).into(), MEMORY_KB.into());
+        let images = (kilobytes / MEMORY_PER_IMAGE_KB) as usize;
         Self {
             memory: Semaphore::new(kilobytes as usize),
             oversized: Semaphore::new(1),
-            images: Semaphore::new((kilobytes / MEMORY_PER_IMAGE_KB) as usize),
+            images: Semaphore::new(images),
+            large_images: Semaphore::new(images - PLACES_FOR_SMALL_IMAGES),
             allowances: RefCell::default(),
         }
     }
@@ -63,10 +69,12 @@ impl LoadingRoom {
         }
     }
 
-    pub async fn enter_image(&self, tenant: TenantId) -> Place<'_> {
+    pub async fn enter_image(&self, tenant: TenantId, disk_bytes: u64) -> Place<'_> {
         let allowance = self.allowance_of(tenant).acquire_many_owned(IMAGE_OF_ALLOWANCE_KB).await;
+        let large =
+            if disk_bytes > SMALL_IMAGE_BYTES { self.large_images.acquire().await.ok() } else { None };
         Place {
-            _oversized: None,
+            _oversized: large,
             _shared: self.images.acquire().await.expect("it is never closed"),
             _allowance: allowance.expect("it is never closed"),
         }

@@ -71,7 +71,7 @@ impl<S: Source> Cache<S> {
 
     async fn try_load(&self, name: Name, code: Code, image: Option<&ContainerImage>) -> Result<Rc<Unpacked>> {
         let _place = match image {
-            Some(_) => self.loading.enter_image(name.tenant).await,
+            Some(image) => self.loading.enter_image(name.tenant, image.disk_bytes).await,
             None => self.loading.enter(name.tenant, code.zip_bytes).await,
         };
         let began = Instant::now();

@@ -627,3 +627,18 @@ async fn a_zip_waits_for_a_part_of_each_loading_image_and_not_for_a_whole_one() 
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_small_image_does_not_wait_for_other_tenants_large_ones() {
+    with_worker(async |worker| {
+        let store = &worker.store;
+        let cache = Cache::open(worker.disk.path().into(), 1 << 40, 512 << 20, 1, store.clone()).unwrap();
+        let large = (0..20).map(|tenant| cache.loading.enter_image(TenantId(100 + tenant), 10 << 30));
+        let _places = Vec::from_iter(large.map(FutureExt::now_or_never));
+
+        store.parts_to_serve.send_replace(usize::MAX);
+        let small = slow_image(store, TENANT, 0, 1 << 20);
+        timeout(Duration::from_secs(30), cache.get_image(&small)).await.expect("it has a place").unwrap();
+    })
+    .await;
+}
