@@ -229,3 +229,13 @@ Each of these had failed on a busy machine. To find out why, a cluster was confi
 | One surplus excused any number of stops | The judge counts the orders. Each stop must leave the function its reservation. All seeds pass, and `crates/sabotage` shows that an owner which does not count its stops is caught |
 | Equal CPU shares had no kernel | `test_tenants_with_equal_limits_get_equal_cpu_whatever_their_runs_and_memory` compares CPU times, which does not depend on how much of a core the machine leaves |
 | `test_ticks` killed no dispatcher | It has since 447b82d2 |
+
+## Timeouts that became `OutcomeUnknown`
+
+| Test | Cause | Since then |
+|---|---|---|
+| `test_a_fork_bomb_dies_with_its_invoke`, `test_a_daemon_dies_with_a_failed_invoke`, `test_a_sandbox_that_is_slow_to_die_takes_no_other_with_it` | [Two causes](bugs/busy_worker_hides_a_timeout.md) showed with `--stalls`, and neither needs an attack. Load alone, at 140, gave none in 150 timeouts. Which of them hit those runs is not known | The commoner is fixed in the system. A stall of 45 ms at the deadline still fails them, and they are unchanged |
+| `test_pythons_unfinished_line_is_logged_when_its_run_times_out` | Its message was lost. An answer that the front-end makes by itself has no tail, as 4 of 120 had not with `--stalls`. Its cold start also had to fit in the 3 s | It warms its sandbox, and looks in the stored log. `an_unfinished_line_is_in_the_tail_of_a_run_that_times_out` checks the tail, with no front-end |
+
+The lifecycle test of kills covers a whole cgroup again. Five of the six tests of blame that were skipped without root now find init by its child, and run. One of those is [expected to fail](bugs/limits_that_are_only_sampled.md) there.
+The sixth reads init's sockets, which only root can.

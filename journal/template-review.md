@@ -65,10 +65,26 @@ and warns, and `lend_cgroup_files=false` turns it off. We don't know which kerne
   are bounded in size and time, and results are reused only within an account.
 - **Node's compile cache** comes only from the version's own init, and is keyed by tenant and version.
 
+## The two permissions for watching an import
+
+A model that wrote neither read `seccomp.rs`, `jail.rs` and `watch.c`, and ran `only_a_family_may_watch_itself_and_that_reaches_no_other_sandbox` on Linux 7.3. It did not read the kernel's source. It found no way to another tenant.
+
+| Question | Answer |
+|---|---|
+| Can `PR_SET_SYSCALL_USER_DISPATCH` get a call past the filter? | No. It tried `unshare` in both kinds of clone. From an exempt address, and with a selector that lets calls pass, it got `EPERM`. With no selector it got `SIGSYS` |
+| Can a high half of the option smuggle another? | No. The filter compares the low 32 bits, and the kernel takes an `int` |
+| Can the selector's address read the kernel's memory? | The kernel checks it as it does any pointer of a call. This is the one new argument that it parses |
+| Does `PR_SET_TSC` reach a helper or a neighbour? | No. It is the thread's, and its children's. No init is a descendant of a template, and init's own filter refuses both |
+| Does either need, or widen, the template's capabilities? | No. A clone has none, and can use both |
+| Do they only take abilities away? | Not quite. `PR_TSC_ENABLE` is allowed too, so a family would get the cycle counter back from an operator who had started the worker without it. We promise no such thing |
+| Can a tenant end its own watch? | Yes, since the selector is in its memory. It then only spoils its own clones |
+
+Clones keep both, since a filter can't be narrowed without letting them install one. So these calls succeed in a clone, and give `EINVAL` in a fresh process.
+
 ## Still open
 
 - Since runtimes became images, `make test-vm` has [passed only in parts](sandbox-processes.md#why-the-emulated-runs-kept-failing).
-- A template's init is never frozen or capped. It is one thread, plus one for each of the template's own calls, and counts towards its tenant's share of the CPU.
+- A template's init is never frozen. It is one thread, plus one for each of the template's own calls, and counts towards its tenant's share of the CPU.
 - A clone that is broken into can use up what the kernel counts for its family's user, and so make its siblings' timers or pipes fail.
 
 ## What guards a family

@@ -397,7 +397,9 @@ function invoke(handler, event, done) {
       if (isFinal && !mayTakeCallback(handler)) whenLoopEmpties();
     }
   } catch (error) {
-    fail(error);
+    // The handler has given its answer, and version 3 takes the first.
+    if (calledBack && !IS_CLIENT_4) report("Invoke Error", error);
+    else fail(error);
   }
 }
 

@@ -7,9 +7,9 @@ import socket
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from pathlib import Path
-from signal import SIGCONT, SIGKILL, SIGSTOP
+from signal import SIGCONT, SIGKILL, SIGSTOP, pidfd_send_signal
 
 import pytest
 from harness import ROOT, Hold, eventually, skip_unless, zip_of
@@ -39,6 +39,7 @@ def handler(event, context):
         open(file := "/tmp/" + event["hold"], "w").close()
         while os.path.exists(file) and "only_once" not in event:
             time.sleep(0.01)
+    exec(event.get("then", ""))
     heap = b"x" * (event.get("heap_mb", 0) << 20)
     print("finished", context.aws_request_id)
     return "x" * event.get("result_bytes", 1)
@@ -62,10 +63,19 @@ def deploy(tenant, **settings):
 
 
 def init_of(hold):
+    """Only root can look into init, so it is found by its child."""
+    return (runtime := runtime_of(hold)) and parent(runtime)
+
+
+def parent(pid):
+    return int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[1])
+
+
+def runtime_of(hold):
     for process in Path("/proc").glob("[0-9]*"):
         with suppress(OSError):
-            is_init = re.search(r"^NSpid:.*\d\t1$", (process / "status").read_text(), re.M)
-            if is_init and (process / "root/tmp" / hold.event["hold"]).exists():
+            is_runtime = re.search(r"^NSpid:.*\d\t2$", (process / "status").read_text(), re.M)
+            if is_runtime and (process / "root/tmp" / hold.event["hold"]).exists():
                 return int(process.name)
 
 
@@ -96,6 +106,18 @@ def test_a_caller_whose_worker_is_stopped_is_not_told_of_a_timeout(cluster):
             assert answer.result().error["errorType"] == UNKNOWN
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/busy_worker_hides_a_timeout.md")
+def test_a_timeout_is_reported_though_the_worker_stalls_at_that_moment(cluster):
+    """Its front-end sees just what it does in the test above, so no rule can pass both."""
+    tenant = deploy(cluster.new_tenant(), Timeout=5)
+
+    with ThreadPoolExecutor() as pool, Hold() as hold:
+        answer = pool.submit(tenant.invoke, event=hold.event)
+        eventually(lambda: hold.runs)
+        with stopped(worker(cluster)):
+            assert answer.result().error["errorType"] == "Sandbox.Timedout"
+
+
 @pytest.mark.parametrize("result_bytes", [1, 1_000_000])
 def test_an_event_that_finishes_while_its_worker_is_stopped_uses_no_attempt(cluster, result_bytes):
     tenant, hold = deploy(cluster.new_tenant(), Timeout=4), Hold()
@@ -112,7 +134,6 @@ def test_an_event_that_finishes_while_its_worker_is_stopped_uses_no_attempt(clus
     assert dead_letters(tenant) == []
 
 
-@looks_into_init
 def test_an_event_whose_worker_is_stopped_while_sending_it_still_runs(cluster):
     tenant = deploy(cluster.new_tenant(), Timeout=4)
     init = init_of_idle_sandbox(tenant)
@@ -155,6 +176,47 @@ def guard_held(cluster):
         LIBC.ptrace(PTRACE_DETACH, guard, None, None)
 
 
+def ending_after_a_stall(cluster, tenant, then, also_held=nullcontext):
+    """The handler does that while its worker is stopped, and then hangs. The log has the worker's verdict, however late it is."""
+    eventually(lambda: init_of_idle_sandbox(tenant))  # The first file in /tmp needs the worker.
+    with ThreadPoolExecutor() as pool, Hold() as hold:
+        answer = pool.submit(tenant.invoke, event=hold.event | {"then": f"{then}; time.sleep(600)"})
+        eventually(lambda: hold.runs)
+        with also_held(cluster), stopped(worker(cluster)):
+            hold.release()
+            time.sleep(0.5)  # The stall.
+    request = answer.result().response["ResponseMetadata"]["RequestId"]
+    verdicts = "timed out|its worker was held up"
+    return eventually(
+        lambda: re.search(verdicts, tenant.cli("logs", "sample", "--request-id", request).stdout)
+    )[0]
+
+
+def test_a_stall_of_the_worker_that_held_nothing_up_does_not_hide_a_timeout(cluster):
+    """A busy machine may stall the guard too, and the other verdict is then right."""
+    tenant = deploy(cluster.new_tenant(), Timeout=4)
+
+    eventually(lambda: ending_after_a_stall(cluster, tenant, "pass") == "timed out", within=200)
+
+
+@pytest.mark.parametrize(
+    "then, also_held",
+    [
+        ("print('x' * 500_000)", nullcontext),
+        (
+            "import urllib.request as web; web.http.client.HTTPConnection('127.0.0.1', 902).request('GET', '/')",
+            nullcontext,
+        ),
+        ("pass", guard_held),
+    ],
+    ids=["output", "call", "whole machine"],
+)
+def test_a_stall_that_may_have_held_the_run_up_excuses_its_timeout(cluster, then, also_held):
+    tenant = deploy(cluster.new_tenant(), Timeout=8)
+
+    assert ending_after_a_stall(cluster, tenant, then, also_held) == "its worker was held up"
+
+
 def has_unread(pid, text):
     """Whether one of the process's sockets has received this, and it has not been read."""
     with open(os.pidfd_open(pid)) as process:
@@ -195,7 +257,6 @@ def test_an_invoke_that_is_still_on_its_way_when_its_caller_is_answered_never_be
 
 
 @pytest.mark.parametrize("event", [{"heap_mb": 300}, {"child_mb": 300, "needs_child": True}])
-@looks_into_init
 def test_a_kill_for_a_limit_that_is_not_the_functions_is_not_its_error(cluster, event):
     tenant = deploy(cluster.new_tenant(), MemorySize=512)
     lines = Path(f"/proc/{init_of_idle_sandbox(tenant)}/cgroup").read_text().splitlines()
@@ -207,7 +268,7 @@ def test_a_kill_for_a_limit_that_is_not_the_functions_is_not_its_error(cluster, 
     assert tenant.invoke(event=event).error["errorType"] == UNKNOWN
 
 
-@looks_into_init
+@pytest.mark.xfail(os.geteuid() != 0, strict=True, reason="journal/bugs/limits_that_are_only_sampled.md")
 def test_a_child_that_ran_out_of_memory_in_an_earlier_run_explains_no_later_death(cluster):
     tenant = deploy(cluster.new_tenant(), MemorySize=128)
 
@@ -224,7 +285,6 @@ def test_a_child_that_ran_out_of_memory_in_an_earlier_run_explains_no_later_deat
     assert tenant.invoke(event={"heap_mb": 200}).error["errorType"] == "Runtime.OutOfMemory"
 
 
-@looks_into_init
 def test_a_kill_by_another_program_is_not_the_functions_error_on_an_old_kernel(own_cluster):
     cluster = own_cluster("--workers", 1, through=[sys.executable, ROOT / "tests/harness/old_kernel.py"])
     tenant = deploy(cluster.new_tenant())
@@ -236,6 +296,34 @@ def test_a_kill_by_another_program_is_not_the_functions_error_on_an_old_kernel(o
     assert tenant.invoke(event={"exit": 3}).error["errorType"] == "Runtime.ExitError"
 
 
+def test_a_kill_that_reaches_the_runtime_before_init_is_not_the_functions_error(cluster):
+    tenant = deploy(cluster.new_tenant(), Timeout=60)
+
+    def kill_both():
+        """Gives nothing if this process was too slow for that to be one kill."""
+        with ThreadPoolExecutor() as pool, Hold() as hold:
+            answer = pool.submit(tenant.invoke, event=hold.event)
+            runtime = eventually(lambda: runtime_of(hold))
+            with open(os.pidfd_open(parent(runtime))) as init, suppress(ProcessLookupError):
+                began = time.monotonic()
+                os.kill(runtime, SIGKILL)
+                time.sleep(0.02)  # Init reports it meanwhile.
+                pidfd_send_signal(init.fileno(), SIGKILL)
+            return time.monotonic() < began + 0.1 and answer.result()
+
+    assert eventually(kill_both).error["errorType"] == UNKNOWN
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/kill_by_another_program_is_blamed_on_function.md")
+def test_a_kill_of_the_runtime_alone_by_another_program_is_not_the_functions_error(cluster):
+    tenant = deploy(cluster.new_tenant())
+
+    with ThreadPoolExecutor() as pool, Hold() as hold:
+        answer = pool.submit(tenant.invoke, event=hold.event)
+        os.kill(eventually(lambda: runtime_of(hold)), SIGKILL)
+        assert answer.result().error["errorType"] == UNKNOWN
+
+
 def test_a_forged_exit_is_an_invalid_response(cluster):
     """The worker once took it for the end of init, and let the code run on while it waited to hear how."""
     tenant = deploy(cluster.new_tenant())
@@ -243,15 +331,11 @@ def test_a_forged_exit_is_an_invalid_response(cluster):
     assert tenant.invoke(event={"forge_exit": True}).error["errorType"] == "Runtime.InvalidResponse"
 
 
-@looks_into_init
 def test_a_version_whose_template_is_killed_by_the_platform_does_not_fail(cluster):
     tenant, hold, states = cluster.new_tenant(), Hold(), set()
     imports = f"{SOURCE}\nhandler({hold.event}, type('Context', (), {{'aws_request_id': 0}}))"
     snap_start = {"SnapStart": {"ApplyOn": "PublishedVersions"}, "Publish": True}
     tenant.deploy(code=zip_of({"index.py": imports}), **snap_start)
-
-    def parent(pid):
-        return int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[1])
 
     def is_active():
         states.add(tenant.client.get_function_configuration(FunctionName="sample", Qualifier="1")["State"])

@@ -148,7 +148,7 @@ def test_deploy_says_where_the_sharing_ends(tenant, tmp_path):
     assert "Each runs the rest, from index.py:7, which opens a file for writing." in said
 
 
-@pytest.mark.xfail(reason="journal/bugs/small_differences_of_clones.md")
+@pytest.mark.xfail(strict=True, reason="journal/bugs/small_differences_of_clones.md")
 @pytest.mark.parametrize(
     "trace", ["'LANTERNFISH_TEMPLATE' in open('/proc/self/environ').read()", "type(key) is bytes"]
 )

@@ -4,7 +4,7 @@ import base64
 import shutil
 
 import pytest
-from harness import BINARY, SAMPLE, eventually, refused, require, run, zip_of
+from harness import BINARY, INVOKE, SAMPLE, eventually, refused, require, run, zip_of
 from harness.code import JAVAS, NODES, PYTHONS
 from harness.events import json_lines
 
@@ -303,10 +303,15 @@ def handler(event, context): asyncio.run(asyncio.sleep(0)); asyncio.run(charge()
 
 
 def test_pythons_unfinished_line_is_logged_when_its_run_times_out(tenant):
-    handler = "import time\ndef handler(event, context): print('step', 3, end='...'); time.sleep(600)"
+    """The tail comes only if the worker's verdict takes under 45 ms, so the sandbox crate's tests check that."""
+    handler = "import time\ndef handler(step, _): step and (print('step', step, end='...'), time.sleep(600))"
     tenant.deploy(code=zip_of({"index.py": handler}), Timeout=3)
+    # A cold start counts towards the timeout.
+    eventually(lambda: tenant.http("POST", INVOKE, b"0").data == b"null")
 
-    assert b"step 3..." in base64.b64decode(tenant.invoke(LogType="Tail").response["LogResult"])
+    assert tenant.invoke(event=3).error
+
+    eventually(lambda: "step 3..." in tenant.cli("logs", "sample").stdout)
 
 
 @pytest.mark.parametrize("runtime", ["python3.11", "python3.13", "python3.14"])

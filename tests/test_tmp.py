@@ -4,9 +4,11 @@ import base64
 import json
 import os
 import re
+from concurrent.futures import ThreadPoolExecutor
+from signal import SIGCONT, SIGSTOP
 
 import pytest
-from harness import SAMPLE, zip_of
+from harness import SAMPLE, Hold, eventually, zip_of
 from harness.tenant import SANDBOX_KINDS
 
 HANDLER = """
@@ -28,6 +30,11 @@ def hold(megabytes, seconds):
     held = b"x" * (megabytes << 20)
     time.sleep(seconds)
     return "held"
+
+def wait(hold):
+    open(f"/tmp/{hold}", "w").close()
+    while os.path.exists(f"/tmp/{hold}"):
+        time.sleep(0.01)
 
 def handler(expression, context):
     return eval(expression)
@@ -73,6 +80,23 @@ def test_a_child_process_has_all_the_room_from_its_first_call(kind, tenant):
     )
 
     assert answer.result == [0, 10240, 655360]
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/limits_that_are_only_sampled.md")
+def test_a_sandbox_that_has_used_tmp_is_held_to_its_memory_between_two_samples(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    evaluate, [worker] = deploy(cluster.new_tenant(), "ordinary"), cluster.nodes("worker")
+
+    with ThreadPoolExecutor() as pool, Hold() as before, Hold() as after:
+        pool.submit(evaluate, f"wait(**{before.event}), hold(160, 0), wait(**{after.event})")
+        [pid] = eventually(lambda: before.pids)
+        cluster.signal(worker, SIGSTOP)
+        try:
+            before.release()
+            eventually(lambda: after.runs or not os.path.exists(f"/proc/{pid}/root/tmp"))
+            assert not after.runs
+        finally:
+            cluster.signal(worker, SIGCONT)
 
 
 def test_a_clone_gets_its_templates_files_though_they_are_larger_than_its_memory(tenant):

@@ -14,6 +14,8 @@
 
 **A bug in the fix:** A worker without root can't list the descriptors of its own helpers, which are not dumpable. The count took that for a thread that had ended, tried again until its second was up, and killed the sandbox. So any growth of the machine's uncharged memory killed every sandbox that had run. A refusal now ends the count for that process. `a_worker_without_root_kills_only_the_sandbox_that_hoards_locks`, in the sandbox crate, guards that.
 
-**A gap in the fix:** The test failed twice just after a whole suite had ended. The likely cause is that memory which the kernel freed meanwhile hid the growth. So a sandbox is now also counted once it has used 250 ms of CPU since its last such count, which no other program can hide. That count gives up after 50 ms and then kills nothing, or every function with very many descriptors would die though no memory was missing. A sandbox that hides its locks behind thousands of descriptors is therefore still found only by the growth. `test_a_busy_sandboxs_locks_are_counted_though_they_take_too_little_memory_to_show` holds 2 MB of locks.
+**A gap in the fix:** The test failed twice just after a whole suite had ended. The likely cause is that memory which the kernel freed meanwhile hid the growth. So a sandbox is now also counted once it has used 250 ms of CPU since its last such count, which no other program can hide. `test_a_busy_sandboxs_locks_are_counted_though_they_take_too_little_memory_to_show` holds 2 MB of locks.
 
-Going on with that count in later rounds was weighed, and not built. A tenant can move a descriptor behind the cursor, and locks that an honest program held at different times would add up.
+**A second gap:** That count gives up after 50 ms, so locks behind thousands of descriptors were found only by the growth. Such a sandbox now gets the whole count of a second, once for each 2 s of CPU that it uses
+(`test_locks_are_found_behind_thousands_of_descriptors`). So one with over about 100,000 descriptors is now killed for certain, and not only when the machine's memory happens to grow.
+Going on with the short count in later rounds was not chosen, since locks that an honest program held at different times would add up.

@@ -1,6 +1,6 @@
 # A run that another program kills can count as the function's failure
 
-Open for `SnapStart` clones, and for a runtime that is killed before its init. Fixed for kernels before 6.15.
+Open for a runtime that is killed alone, and for `SnapStart` clones before Linux 6.12 or without Landlock.
 
 **Showed:** `kill -9` of a sandbox's init gave `Runtime.ExitError`, and cost an event an attempt.
 
@@ -12,7 +12,22 @@ Open for `SnapStart` clones, and for a runtime that is killed before its init. F
 
 **Cost:** One write for each start. On those kernels, a crash of init is the platform's failure too.
 
-**The rest.** A wait status does not say who sent a signal, and a tenant can signal its own runtime, as a `SnapStart` template can its clones' inits. None of these was built.
+## A whole cgroup, and `SnapStart`
+
+**Cause:** `cgroup.kill` can reach the runtime first, and init reported that before it died too. And a `SnapStart` template could kill its clones' inits, so their deaths proved nothing.
+
+**Fix:** After a runtime's `SIGKILL`, the worker waits 250 ms, within the run's time, to see whether init is killed too. A `SnapStart` template is put in Landlock's scope for signals, and its clones' inits are outside it.
+
+**A bug in the fix:** `kill(1, ...)` then failed in those clones, where it had done nothing. The filter now answers it.
+
+**Test:** `a_killed_run_is_the_platforms_failure_unless_its_tenant_could_have_killed_it`, which kills whole cgroups again, and `test_a_kill_that_reaches_the_runtime_before_init_is_not_the_functions_error`.
+
+**Cost:** A function that kills itself with `SIGKILL` gets its error 250 ms later.
+
+## The rest
+
+A wait status does not say who sent a signal, and a tenant can signal its own runtime. So the worker sees the same in both cases, and must either blame the function for both, or let any tenant earn extra runs.
+`test_a_kill_of_the_runtime_alone_by_another_program_is_not_the_functions_error` is expected to fail. None of these was built.
 
 | Option | Why not |
 |---|---|
@@ -20,4 +35,3 @@ Open for `SnapStart` clones, and for a runtime that is killed before its init. F
 | Have init see each `kill` | It could then [fail with `EINTR`](signal_interrupts_static_programs.md), just when children's signals arrive. Timers, `RLIMIT_CPU` and a child's exit signal can send `SIGKILL` too |
 | Trace the runtime | A tracer learns the sender of all but `SIGKILL`, and every signal and new thread would wait for it |
 | Believe a kill while the template is frozen | It is never frozen during a sale |
-| Landlock's scope for signals, around the template | It would do for `SnapStart`, from Linux 6.12 where Landlock is on. It is the one idea that is left |

@@ -11,7 +11,7 @@ whose signal handler lacks `SA_RESTART`. Go's handlers have that flag, and so do
 covers only the time after init has taken the call up; the kernel has no flag for the time before. And the filter can't let the harmless calls pass, because it sees a
 descriptor's number and not its file.
 
-**Test:** `test_a_signal_interrupts_no_call_of_a_static_program_either`, expected to fail.
+**Test:** `test_a_signal_interrupts_no_call_of_a_static_program_either`, expected to fail. It stops init, so the signal surely comes in that time.
 
 **Weighed, and not built:** Landlock could replace init for `bind`, and inodes of a sandbox's own for `flock`. But `connect` must stop, so that its socket can be swapped. The only stop that no signal ends is a tracer's, and then every
 signal and new thread would wait for init.

@@ -114,6 +114,18 @@ def test_a_daemon_is_frozen_between_invokes(fresh):
     eventually(lambda: function.got("nothing") and times.stat().st_mtime > frozen_at)
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/limits_that_are_only_sampled.md")
+def test_a_daemon_is_frozen_as_soon_as_its_invoke_is_answered(fresh):
+    function = fresh()
+    function.got("start_daemon", "return")
+    times = Path(f"/proc/{function.pid_with('times')}/root/tmp/times")
+    for _ in range(50):
+        function.got("nothing")
+        size = times.stat().st_size
+        time.sleep(0.2)
+        assert times.stat().st_size == size
+
+
 def test_a_sandbox_whose_system_calls_outlast_its_freeze_is_killed(fresh):
     function = fresh(MemorySize=512, Timeout=60)
     function.mark_sandbox()

@@ -17,7 +17,7 @@ pytestmark = pytest.mark.xdist_group("hostile")
 
 CODE = zip_of({"index.py": (SOURCES / "kernel_memory.py").read_bytes()})
 IP_RECVERR = 11
-FLOCK = {"x86_64": "73", "aarch64": "32"}[platform.machine()]
+FLOCK, LISTEN = {"x86_64": ("73", "50"), "aarch64": ("32", "201")}[platform.machine()]
 
 
 @pytest.fixture
@@ -63,6 +63,15 @@ def test_a_busy_sandboxs_locks_are_counted_though_they_take_too_little_memory_to
     assert ask("hold_locks_and_work", 12_000).error["errorType"] == "Runtime.OutOfMemory"
 
 
+def test_locks_are_found_behind_thousands_of_descriptors(cluster, sandbox_kind):
+    tenant = cluster.new_tenant()
+    version = tenant.deploy_as(sandbox_kind, code=CODE, MemorySize=1024, Timeout=100)
+
+    answer = tenant.invoke(event={"do": "hold_locks_behind_descriptors", "with": [12_000]}, Qualifier=version)
+
+    assert "file locks held too much" in answer.error["errorMessage"]
+
+
 def test_a_process_has_exactly_one_table_of_descriptors(ask):
     assert ask("part_descriptors_from_process").result == [-1, -1]
 
@@ -77,9 +86,14 @@ def test_locks_that_are_hidden_behind_mappings_are_bounded(ask):
     assert after_unlocking == [None] * 3
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/closed_files_locks_stay_counted.md")
 def test_locks_no_longer_count_once_their_file_is_closed(ask):
-    assert ask("close_files_that_have_locks").result is None
+    for kind in "named", "deleted":
+        assert ask("close_files_that_have_locks", kind).result is None
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/closed_files_locks_stay_counted.md")
+def test_nor_do_they_if_another_lock_always_remains_on_that_file(ask):
+    assert ask("close_files_that_have_locks", "always locked").result is None
 
 
 def test_a_signal_interrupts_none_of_80_000_flocks_that_do_not_wait(tenant, sandbox_kind):
@@ -92,10 +106,15 @@ def test_a_signal_interrupts_no_call_on_its_way_to_init(ask):
     assert ask("call_init_under_signals", 500, None).result == []
 
 
-@pytest.mark.xfail(strict=False, reason="journal/bugs/signal_interrupts_static_programs.md")
+def test_a_signal_does_not_interrupt_a_call_that_init_has_yet_to_take_up(ask):
+    assert signalled_in(LISTEN, ask, "listen_once_released", None) == 0
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/signal_interrupts_static_programs.md")
+@pytest.mark.parametrize("sandbox_kind", ["ordinary"], scope="module")
 def test_a_signal_interrupts_no_call_of_a_static_program_either(ask):
     """Opening the C library by its path passes by the preloaded one, as a static program does."""
-    assert ask("call_init_under_signals", 500, "/lib64/libc.so.6").result == []
+    assert signalled_in(LISTEN, ask, "listen_once_released", "/lib64/libc.so.6") == 0
 
 
 @pytest.mark.parametrize("library", [None, "/lib64/libc.so.6"], ids=["dynamic", "static"])
@@ -105,10 +124,14 @@ def test_a_signal_ends_a_wait_for_a_lock_only_if_its_handler_asks_for_that(ask, 
 
 
 def test_a_signal_that_comes_as_a_wait_for_a_lock_begins_ends_it(ask):
+    assert signalled_in(FLOCK, ask, "wait_for_a_lock_once_released", "/var/task/index.py") == "interrupted"
+
+
+def signalled_in(call, ask, *request):
     """Init is stopped, so that the signal surely comes during the first try. A timer would race, as it does on Linux."""
     skip_unless(os.geteuid() == 0, "looking into init takes root")
     with ThreadPoolExecutor() as pool, Hold() as hold:
-        answer = pool.submit(ask, "wait_for_a_lock_once_released", "/var/task/index.py", hold.event["hold"])
+        answer = pool.submit(ask, *request, hold.event["hold"])
         eventually(lambda: hold.runs)
         init, runtime = init_and_runtime(hold)
         os.kill(init, SIGSTOP)
@@ -116,12 +139,21 @@ def test_a_signal_that_comes_as_a_wait_for_a_lock_begins_ends_it(ask):
             threads = Path(f"/proc/{init}/task")
             eventually(lambda: all("\tT (" in (it / "status").read_text() for it in threads.iterdir()))
             hold.release()
-            eventually(lambda: Path(f"/proc/{runtime}/syscall").read_text().split()[0] == FLOCK)
+            eventually(lambda: Path(f"/proc/{runtime}/syscall").read_text().split()[0] == call)
+            before = times_asleep(runtime)
             os.kill(runtime, SIGALRM)
+            if call == LISTEN:  # Around `flock`, signals are held back.
+                eventually(lambda: times_asleep(runtime) > before)
         finally:
             os.kill(init, SIGCONT)
 
-        assert answer.result().result == "interrupted"
+        return answer.result().result
+
+
+def times_asleep(pid):
+    return int(
+        re.search(r"^voluntary_ctxt_switches:\t(\d+)", Path(f"/proc/{pid}/status").read_text(), re.M)[1]
+    )
 
 
 def init_and_runtime(hold):

@@ -3,14 +3,28 @@
 The sandbox crate's hostile_templates.rs checks how each cheat is caught.
 """
 
+import ctypes
 import os
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import eventually, zip_of
+from harness import Hold, eventually, skip_unless, zip_of
 from harness.hostile import SOURCES, from_outside
+
+LANDLOCK_CREATE_RULESET = 444
+MAKES_TIMERS = """
+import ctypes, os, time
+
+def handler(event, context):
+    made = sum(not ctypes.CDLL(None).timer_create(0, None, ctypes.create_string_buffer(8)) for _ in range(2000))
+    if "hold" in event:
+        open(file := "/tmp/" + event["hold"], "w").close()
+        while os.path.exists(file):
+            time.sleep(0.01)
+    return made
+"""
 
 pytestmark = pytest.mark.xdist_group("hostile")
 both_kinds_of_clone = pytest.mark.parametrize("sandbox_kind", ["clone", "default"], scope="module")
@@ -110,12 +124,27 @@ def test_a_template_that_cheats_serves_no_invoke(cheat, reason, cluster):
         eventually(lambda: f"a clone failed a check: {reason}" in tenant.cli("logs", "sample").stdout)
 
 
-def test_a_template_that_kills_its_clones_init_causes_a_function_error(cluster):
-    tenant = deploy_cheat(cluster, "kills a running clone's init")
+def test_a_template_that_kills_its_clones_init_is_refused_or_causes_a_function_error(cluster):
+    tenant = deploy_cheat(cluster, "kills a running clone's init", Timeout=60)
 
-    answer = tenant.invoke(event={"tell_template": True, "nap": 20}, Qualifier="1")
+    answer = tenant.invoke(event={"tell_template": True}, Qualifier="1")
 
-    assert answer.error["errorType"] == "Runtime.ExitError"
+    if ctypes.CDLL(None).syscall(LANDLOCK_CREATE_RULESET, None, ctypes.c_size_t(0), 1) >= 6:
+        assert answer.result == {"type": "snap-start", "kills": "EPERM ESRCH"}
+    else:
+        assert answer.error["errorType"] == "Runtime.ExitError"
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/clones_share_their_users_quotas.md")
+def test_a_clones_timers_leave_its_sibling_some(cluster):
+    skip_unless(os.geteuid() == 0, "without root they would be every sandbox's")
+    tenant = cluster.new_tenant()
+    tenant.deploy_as("default", code=zip_of({"index.py": MAKES_TIMERS}), Timeout=60)
+
+    with ThreadPoolExecutor() as pool, Hold() as hold:
+        pool.submit(tenant.invoke, event=hold.event)
+        eventually(lambda: hold.runs)
+        assert tenant.invoke().result > 0
 
 
 @pytest.mark.parametrize("what", ["output", "connection to the API"])

@@ -10,6 +10,8 @@ use model::{Invocation, Outcome, limits};
 
 /// If init is still alive this long after the channel closed, it was the function that closed it.
 pub const CLOSED_CHANNEL_TIMEOUT: Duration = Duration::from_millis(500);
+/// If init is killed this soon after the runtime, the same program is taken to have killed both.
+pub const SAME_KILL_WITHIN: Duration = Duration::from_millis(250);
 
 const EVENT_HEADER_BYTES: usize = 60;
 pub const REPLY_HEADER_BYTES: usize = 8;

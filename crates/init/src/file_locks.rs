@@ -16,18 +16,17 @@ use rustix::fs::{FileType, StatVfsMountFlags, fstat, fstatvfs};
 use rustix::io::Errno;
 use rustix::process::Pid;
 
+use crate::lock_count::{LockCount, MAX_EXTRA_RANGES};
+
 /// Each takes one of init's descriptors.
 const MAX_LOCKS: usize = 128;
-/// Beyond one for each open file, which takes less memory than the sandbox is charged for that file.
-const MAX_EXTRA_RANGES: usize = 10_000;
 /// Init is not told when a file is closed.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub struct FileLocks {
     shared: Mutex<Vec<Lock>>,
-    /// Those of files that were closed without being unlocked still count, since a mapping may be keeping them open.
-    extra_ranges: Mutex<usize>,
+    extra_ranges: Mutex<LockCount>,
 }
 
 struct Lock {
@@ -109,13 +108,13 @@ impl FileLocks {
         // Even an unlock can add a range, by splitting one. But programs rarely check for its failure, so it has more room.
         let is_unlock = lock[..2] == (libc::F_UNLCK as i16).to_ne_bytes();
         let limit = MAX_EXTRA_RANGES * if is_unlock { 2 } else { 1 };
-        if *extra >= limit && before > 0 && !adds_no_range(lock, is_unlock, &listed) {
+        if extra.current() >= limit && before > 0 && !adds_no_range(lock, is_unlock, &listed) {
             return Err(Errno::NOLCK.into());
         }
         sys::set_lock(file, lock)?;
         // One call adds two at most.
         let after = list().map_or(before + 2, |listed| count(&listed));
-        *extra = (*extra + after.saturating_sub(1)).saturating_sub(before.saturating_sub(1));
+        extra.change(file, before, after);
         Ok(())
     }
 }

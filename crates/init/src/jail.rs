@@ -10,7 +10,6 @@ use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Context, ensure};
-use linux::cgroup::Cgroup;
 use linux::{message, sys};
 use model::Outcome;
 use rustix::fs::{Mode, OFlags};
@@ -21,7 +20,9 @@ use rustix::thread::{self, CapabilitySet, CapabilitySets, LinkNameSpaceType, Uns
 use crate::channel::{self, Kind, Token};
 use crate::network::{NAME_SERVER, PLATFORM_API};
 use crate::root::{HOST_NAME, LAYERS_DIR, USER};
-use crate::{EXTENSIONS_DIR, JailConfig, Launch, MAX_EXTENSIONS, RUNTIME_API, root, socket_budget, tmp};
+use crate::{
+    EXTENSIONS_DIR, JailConfig, Launch, MAX_EXTENSIONS, RUNTIME_API, SpawnRequest, root, socket_budget, tmp,
+};
 
 /// Where our own runtimes find the channel.
 const CHANNEL_FD: RawFd = 3;
@@ -40,14 +41,8 @@ const LIMITS: [(Resource, u64); 5] = [
     (Resource::Rtprio, 0),
 ];
 
-/// `template` is the cgroup to join, if the runtime is to be a template.
-pub(super) fn run(
-    jail_config: &JailConfig,
-    template: Option<&Cgroup>,
-    init: &UnixStream,
-    channel: &UnixStream,
-) {
-    let shut = enter_jail(jail_config, template).map_err(|error| crate::BuildError::of(&error));
+pub(super) fn run(jail_config: &JailConfig, order: &SpawnRequest, init: &UnixStream, channel: &UnixStream) {
+    let shut = enter_jail(jail_config, order).map_err(|error| crate::BuildError::of(&error));
     // Init notices silence.
     let _ = message::send(init, &shut.as_ref().map(drop), &[]);
     let Ok(fds) = shut else { return };
@@ -59,7 +54,9 @@ pub(super) fn run(
     if set_limit(Resource::Nofile, MAX_OPEN_FILES).is_err() {
         return;
     }
-    let Ok(requests) = template.map(|_| message::receive::<(), 1>(init)).transpose() else { return };
+    let Ok(requests) = order.template.as_ref().map(|_| message::receive::<(), 1>(init)).transpose() else {
+        return;
+    };
     let Ok((launch, [])) = message::receive::<Launch, 0>(init) else { return };
 
     // The channel may have one of the numbers that are about to be replaced.
@@ -91,8 +88,12 @@ pub(super) fn run(
 
 /// Returns what init is to serve: intercepted system calls, the name server, the Runtime API and the platform's API. The
 /// figures of the sandbox's network follow, and its `/tmp`.
-fn enter_jail(jail_config: &JailConfig, template: Option<&Cgroup>) -> anyhow::Result<[OwnedFd; 7]> {
-    template.map_or(Ok(()), Cgroup::join_legacy)?;
+fn enter_jail(jail_config: &JailConfig, order: &SpawnRequest) -> anyhow::Result<[OwnedFd; 7]> {
+    let template = order.template.as_ref();
+    match template {
+        Some(cgroup) => cgroup.join_legacy()?,
+        None => join_leaderless_group().context("making a process group")?,
+    }
     // The sandbox's own /proc is read-only, so this process's files are written through the machine's.
     process::set_dumpable_behavior(DumpableBehavior::Dumpable)?;
     let proc = File::open("/proc/self")?;
@@ -124,9 +125,21 @@ fn enter_jail(jail_config: &JailConfig, template: Option<&Cgroup>) -> anyhow::Re
     sys::reset_signals();
     let kept = template.map_or(CapabilitySet::empty(), |_| TEMPLATE_CAPABILITIES);
     keep_capabilities(kept).context("dropping capabilities")?;
+    if order.confines_signals {
+        linux::landlock::confine_signals().context("confining signals")?;
+    }
     let calls =
         jail_config.filters.install_for_tenant(template.is_some()).context("filtering system calls")?;
     Ok([calls, name_server.into(), api.into(), platform.into(), sockstat, sock_diag, tmp])
+}
+
+/// As a clone has. Init's group can't be signalled by its number, since `kill` takes -1 for all other processes. And the leader of
+/// a group could not start a session.
+fn join_leaderless_group() -> io::Result<()> {
+    let leader = sys::fork(UnshareFlags::empty(), None, &[], || {})?;
+    process::setpgid(Some(leader), Some(leader))?;
+    process::setpgid(None, Some(leader))?;
+    Ok(process::waitpid(Some(leader), process::WaitOptions::empty()).map(drop)?)
 }
 
 fn set_limit(resource: Resource, limit: u64) -> rustix::io::Result<()> {

@@ -2,6 +2,8 @@
 //!
 //! By it, a worker that is stopped or starved loses only the sandboxes whose leases have ended. Either way of killing those
 //! can block. So two children try one each, and the guard kills every sandbox if both are late.
+//!
+//! The table begins with the guard's pulse, by which the worker tells a stall of its own from a pause of the whole machine.
 
 use std::ffi::OsString;
 use std::io;
@@ -30,13 +32,17 @@ const HIGHEST_PRIORITY: i32 = -20;
 const FREE: u32 = 0;
 /// The guard has killed the sandbox, or is about to.
 const CLAIMED: u32 = 1;
+/// The times of the last beat, and of the last that was late, in milliseconds that wrap around.
+const PULSE_WORDS: usize = 2;
+pub(crate) const BEAT_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_BEAT_GAP_MS: u32 = 150;
 
 pub struct KillOrders(SharedMemory);
 
 impl KillOrders {
     /// Returns the file for the guard too.
     pub fn create(capacity: usize) -> io::Result<(Self, OwnedFd)> {
-        let bytes = capacity * WORDS_PER_ORDER * size_of::<u32>();
+        let bytes = (PULSE_WORDS + capacity * WORDS_PER_ORDER) * size_of::<u32>();
         let file = SharedMemory::create_file("kill-orders", bytes)?;
         fallocate(&file, FallocateFlags::empty(), 0, bytes as u64)?;
         Ok((Self(SharedMemory::map(&file)?), file))
@@ -67,6 +73,12 @@ impl KillOrders {
         self.orders()[index][0].swap(FREE, SeqCst) != CLAIMED
     }
 
+    pub fn has_guard_stalled_since(&self, time: Duration) -> bool {
+        let (beats, now) = (self.pulse().each_ref().map(|word| word.load(SeqCst)), linux::now());
+        let [since_beat, since_late_beat] = beats.map(|then| (now.as_millis() as u32).wrapping_sub(then));
+        since_beat > MAX_BEAT_GAP_MS || Duration::from_millis(since_late_beat.into()) <= now - time
+    }
+
     fn pending(&self) -> impl Iterator<Item = (usize, u32)> {
         self.orders()
             .iter()
@@ -84,7 +96,11 @@ impl KillOrders {
     }
 
     fn orders(&self) -> &[[AtomicU32; WORDS_PER_ORDER]] {
-        self.0.words().as_chunks().0
+        self.0.words()[PULSE_WORDS..].as_chunks().0
+    }
+
+    fn pulse(&self) -> &[AtomicU32; PULSE_WORDS] {
+        self.0.words().first_chunk().expect("the table has a pulse")
     }
 }
 
@@ -102,6 +118,14 @@ pub(crate) struct Killer {
 impl Killer {
     pub fn new(file: &OwnedFd) -> io::Result<Self> {
         Ok(Self { orders: KillOrders(SharedMemory::map(file)?), children: Vec::new() })
+    }
+
+    pub fn beat(&self) {
+        let ([last, last_late], now) = (self.orders.pulse(), linux::now().as_millis() as u32);
+        if now.wrapping_sub(last.load(SeqCst)) > MAX_BEAT_GAP_MS {
+            last_late.store(now, SeqCst);
+        }
+        last.store(now, SeqCst);
     }
 
     pub fn next_order(&self) -> Option<Duration> {

@@ -19,6 +19,7 @@ mod http;
 mod jail;
 mod kill_orders;
 mod launch;
+mod lock_count;
 pub mod mailbox;
 mod nat64;
 pub mod native;
@@ -190,8 +191,12 @@ fn guard(worker: BorrowedFd) -> anyhow::Result<()> {
             PollFd::new(&keeper_ended, PollFlags::IN),
         ];
         let is_overrun = loop {
-            let time_left = || next_look?.saturating_sub(linux::now()).try_into().ok();
-            retry_on_intr(|| poll(&mut causes, time_left().as_ref()))?;
+            let time_left = || next_look.unwrap_or(Duration::MAX).saturating_sub(linux::now());
+            let wait = || time_left().min(kill_orders::BEAT_INTERVAL).try_into().ok();
+            killer.beat();
+            if retry_on_intr(|| poll(&mut causes, wait().as_ref()))? == 0 && !time_left().is_zero() {
+                continue;
+            }
             // Reading clears an expiry. There may be none.
             let _ = rustix::io::read(&deadline, &mut [0; 8]);
             if !causes[0].revents().is_empty() || !causes[2].revents().is_empty() {

@@ -55,17 +55,22 @@ pub(super) fn run(jail_config: &JailConfig, order: &SpawnRequest, channel: &Unix
 /// Serves the runtime until it ends, and tells the worker how it ended or why the sandbox could not be built.
 pub(super) fn serve_and_report(built: &anyhow::Result<Running>, channel: &UnixStream, output: BorrowedFd) {
     let reported = match built {
-        Err(error) => crate::BuildError::of(error).send(channel),
-        Ok(running) => running.serve().and_then(|status| running.api.report_exit(status)),
+        Err(error) => crate::BuildError::of(error).send(channel).map(|()| None),
+        Ok(running) => {
+            running.serve().and_then(|status| running.api.report_exit(status).map(|()| Some(status)))
+        }
     };
     // Clones outlive their template, and need its init until the worker kills it.
     if let Ok(running @ Running { calls: Calls::Routed(_), .. }) = built {
         while running.serve().is_ok() {}
     }
     built.iter().for_each(Running::finish);
-    // The function may have shut the channel down. Init outlives the worker's wait, so that the error says so.
-    if reported.is_err() {
-        std::thread::sleep(2 * crate::channel::CLOSED_CHANNEL_TIMEOUT);
+    // The function may have shut the channel down, or another program may be killing the whole sandbox. Init outlives the
+    // worker's wait, so that the error says which.
+    match reported {
+        Err(_) => std::thread::sleep(2 * crate::channel::CLOSED_CHANNEL_TIMEOUT),
+        Ok(Some(libc::SIGKILL)) => std::thread::sleep(2 * crate::channel::SAME_KILL_WITHIN),
+        Ok(_) => {}
     }
     crate::output::end_in_order(output);
 }
@@ -73,7 +78,7 @@ pub(super) fn serve_and_report(built: &anyhow::Result<Running>, channel: &UnixSt
 /// Two stages, each of which ends in a receipt to the worker: the blank sandbox, and then one function's.
 fn build(
     jail_config: &JailConfig,
-    SpawnRequest { cgroup, template }: &SpawnRequest,
+    order @ SpawnRequest { cgroup, template, .. }: &SpawnRequest,
     channel: &UnixStream,
     output: BorrowedFd,
 ) -> anyhow::Result<Running> {
@@ -93,7 +98,7 @@ fn build(
     let (jail, far_jail) = UnixStream::pair()?;
     let keep = [jail_config.root.as_raw_fd(), far_jail.as_raw_fd(), bridge.channel.as_raw_fd()];
     let template_cgroup = template.as_ref().map(Cgroup::open_unified).transpose()?;
-    let enter_jail = || jail::run(jail_config, template.as_ref(), &far_jail, &bridge.channel);
+    let enter_jail = || jail::run(jail_config, order, &far_jail, &bridge.channel);
     let runtime = sys::fork(UnshareFlags::empty(), template_cgroup.as_ref(), &keep, enter_jail)
         .context("starting the runtime's process")?;
     drop((far_jail, template_cgroup));

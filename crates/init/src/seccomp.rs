@@ -44,7 +44,9 @@ impl Filters {
         // An exact template watches its own system calls and readings of the cycle counter. Both only take abilities from
         // the calling thread, and a call that is not diverted still meets this filter.
         let watching = if_one_of(0, &[PR_SET_SYSCALL_USER_DISPATCH, PR_SET_TSC], allow(), process_controls());
-        let template_rules = [(SYS_setns, entering), (SYS_prctl, watching)];
+        // A signal for its own init does nothing, and must not fail where signals are confined.
+        let signalling = if_one_of(0, &[1], fail(0), allow());
+        let template_rules = [(SYS_setns, entering), (SYS_prctl, watching), (SYS_kill, signalling)];
         Self {
             tenant: program(&[&intercepted[..], &[(SYS_prctl, hiding)]].concat(), &[]),
             template: program(&[&intercepted[..], &template_rules].concat(), &[SYS_capset]),

@@ -28,6 +28,8 @@ pub struct SpawnRequest {
     pub cgroup: Cgroup,
     /// Makes the runtime a template, in this cgroup.
     pub template: Option<Cgroup>,
+    /// Keeps a template from signalling the inits of its clones.
+    pub confines_signals: bool,
 }
 
 /// The worker's ends of their sockets.

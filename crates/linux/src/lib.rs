@@ -3,6 +3,7 @@
 
 pub mod cgroup;
 mod confined;
+pub mod landlock;
 pub mod locks;
 pub mod message;
 mod shared_memory;

@@ -391,7 +391,7 @@ pub fn set_socket_option(socket: impl AsFd, level: i32, name: i32, value: &[u8])
         .map(drop)
 }
 
-fn check<T: Default + PartialOrd>(result: T) -> io::Result<T> {
+pub(crate) fn check<T: Default + PartialOrd>(result: T) -> io::Result<T> {
     if result < T::default() { Err(io::Error::last_os_error()) } else { Ok(result) }
 }
 

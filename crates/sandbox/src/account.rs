@@ -4,7 +4,7 @@
 //! end. So it is held under the sandbox's account, which counts it as the sandbox's, limits it, and ends with the sandbox.
 
 use std::collections::HashMap;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use init::AccountKey;
@@ -21,6 +21,7 @@ pub struct Account {
     /// A permit for each byte of the limit on the sandbox's own memory.
     allowance: Semaphore,
     closed: CancellationToken,
+    was_used: AtomicBool,
 }
 
 impl Account {
@@ -43,7 +44,7 @@ pub struct Accounts(Arc<Mutex<HashMap<AccountKey, Arc<Account>>>>);
 
 impl Accounts {
     pub fn find(&self, key: &AccountKey) -> Option<Arc<Account>> {
-        self.lock().get(key).cloned()
+        self.lock().get(key).cloned().inspect(|account| account.was_used.store(true, Ordering::Relaxed))
     }
 
     pub(crate) fn open(
@@ -57,7 +58,15 @@ impl Accounts {
         let key = rand::random();
         self.lock().insert(
             key,
-            Account { function, cgroup, init_cgroup, allowance, closed: Default::default() }.into(),
+            Account {
+                function,
+                cgroup,
+                init_cgroup,
+                allowance,
+                closed: Default::default(),
+                was_used: false.into(),
+            }
+            .into(),
         );
         OpenAccount { key, accounts: self.clone() }
     }
@@ -71,6 +80,13 @@ impl Accounts {
 pub(crate) struct OpenAccount {
     pub key: AccountKey,
     accounts: Accounts,
+}
+
+impl OpenAccount {
+    /// Whether its init has ever asked the worker for anything.
+    pub fn was_used(&self) -> bool {
+        self.accounts.lock().get(&self.key).is_none_or(|account| account.was_used.load(Ordering::Relaxed))
+    }
 }
 
 impl Drop for OpenAccount {

@@ -33,6 +33,8 @@ const MAX_LOCK_COUNT_TIME: Duration = Duration::from_secs(1);
 /// much CPU, in which it can make about as many bytes of them.
 const CPU_BETWEEN_ROUTINE_COUNTS: Duration = Duration::from_millis(250);
 const ROUTINE_COUNT_TIME_PER_ROUND: Duration = Duration::from_millis(50);
+/// One whose routine counts run out of time gets a whole count once it has used this much, so it can't keep the thread busy for free.
+const CPU_BETWEEN_WHOLE_COUNTS: Duration = Duration::from_secs(2);
 /// Sandboxes take turns to have their CPU time read for that, which costs 15 µs.
 const ROUTINE_READINGS_PER_ROUND: usize = 100;
 const PAGE_BYTES: u64 = 32 << 10;
@@ -213,7 +215,6 @@ impl Auditor {
         }
     }
 
-    /// No memory is known to be missing, so a sandbox is not killed for being slow to count.
     fn count_locks_routinely(&mut self) {
         let (sandboxes, until) = (self.records.len(), thread_cpu_time() + ROUTINE_COUNT_TIME_PER_ROUND);
         for _ in (0..sandboxes.min(ROUTINE_READINGS_PER_ROUND)).take_while(|_| thread_cpu_time() < until) {
@@ -224,7 +225,10 @@ impl Auditor {
                 && used >= record.routine_count_at + CPU_BETWEEN_ROUTINE_COUNTS
             {
                 record.routine_count_at = used;
-                if locks::has_too_many(&cgroup, ROUTINE_COUNT_TIME_PER_ROUND).unwrap_or(false) {
+                let verdict = locks::has_too_many(&cgroup, ROUTINE_COUNT_TIME_PER_ROUND);
+                record.is_lock_count_due |=
+                    verdict.is_none() && used >= record.locks_counted_at + CPU_BETWEEN_WHOLE_COUNTS;
+                if verdict == Some(true) {
                     record.kill_at_own_limit();
                     // The memory that its death frees would hide others' growth.
                     self.records.iter_mut().for_each(|record| record.is_lock_count_due = true);

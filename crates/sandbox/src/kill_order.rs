@@ -45,6 +45,10 @@ impl KillOrder {
         self.table.lock().0.postpone(self.index, time);
     }
 
+    pub(crate) fn has_guard_stalled_since(&self, time: Duration) -> bool {
+        self.table.lock().0.has_guard_stalled_since(time)
+    }
+
     pub(crate) fn is_carried_out(&self) -> bool {
         self.table.lock().0.is_claimed(self.index)
     }

@@ -239,13 +239,14 @@ impl Machine {
         &self,
         tenant: TenantId,
         far_spawner: OwnedFd,
+        confines_signals: bool,
     ) -> anyhow::Result<(Blank, Cgroups)> {
         let inner = self.0.clone();
         let order = move || {
             let (tenant_cgroup, _) = inner.tenant_cgroup(tenant, || None)?;
             let cgroups = Cgroups::create(&tenant_cgroup)?;
             let template = Some(Cgroup::clone(&cgroups.template));
-            let order = SpawnRequest { cgroup: Cgroup::clone(&cgroups.helpers), template };
+            let order = SpawnRequest { cgroup: Cgroup::clone(&cgroups.helpers), template, confines_signals };
             let builders =
                 inner.clone_builders.open_membership_files()?.pop().expect("it has a CPU controller");
             inner.wait_for_pids();
@@ -481,7 +482,10 @@ impl Inner {
     fn order_in(&self, tenant: &Arc<OwnedCgroup>) -> anyhow::Result<Ordered> {
         let cgroup = tenant.add_sandbox()?;
         cgroup.set_cpu_weight(BUILDING_CPU_WEIGHT)?;
-        self.send_order(&SpawnRequest { cgroup: Cgroup::clone(&cgroup), template: None }, cgroup)
+        self.send_order(
+            &SpawnRequest { cgroup: Cgroup::clone(&cgroup), template: None, confines_signals: false },
+            cgroup,
+        )
     }
 
     /// `cgroup` is the one that the runtime will be in.

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
-use fairness::{ThreadShare, TokenBucket};
+use fairness::{Stalls, ThreadShare, TokenBucket};
 use init::output::{CHUNK_BYTES, Line, LineJoiner};
 use linux::sys;
 use model::{LogContent, TenantId};
@@ -19,6 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::late_output::LateOutput;
 use crate::tuning::{LAST_OUTPUT_PAUSE, LAST_OUTPUT_ROUNDS};
+use crate::worker_thread::thread_stalls;
 use crate::{LogWriter, thread_share};
 
 /// The most that is cut into lines in one turn. Every byte may be a line.
@@ -43,6 +44,8 @@ struct Reader {
     tenant: TenantId,
     share: Rc<ThreadShare>,
     total_bytes: Cell<u64>,
+    stalls: Rc<Stalls<Duration>>,
+    stalled_by_last_read: Cell<Duration>,
     /// It is set at the end.
     was_reset: SetOnce<bool>,
 }
@@ -57,6 +60,8 @@ impl Log {
             tenant,
             share: thread_share(tenant),
             total_bytes: Cell::new(0),
+            stalls: thread_stalls(),
+            stalled_by_last_read: Cell::default(),
             was_reset: SetOnce::new(),
         });
         let background = AbortOnDropHandle::new(spawn_local(reader.clone().read_to_end()));
@@ -68,6 +73,11 @@ impl Log {
         let mut lines = self.reader.lines.borrow_mut();
         lines.flush();
         RefMut::map(lines, |lines| &mut lines.limiter.writer)
+    }
+
+    /// The [total](Stalls::total) of this thread's stalls when there was last anything to read.
+    pub fn stalled_by_last_read(&self) -> Duration {
+        self.reader.stalled_by_last_read.get()
     }
 
     /// Waits for init to end, and says whether it was [killed](init::output::workers_pair).
@@ -156,6 +166,7 @@ impl Reader {
                 _ = self.was_reset.set(read.is_err());
             }
             let length = read?;
+            self.stalled_by_last_read.set(self.stalls.total(linux::now()));
             self.total_bytes.update(|total| total + length as u64);
             if let Some((late, _)) = &mut *self.late.borrow_mut() {
                 late.add(&chunk[..length]);

@@ -14,7 +14,9 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use fairness::Stalls;
-use init::channel::{self, CLOSED_CHANNEL_TIMEOUT, Envelope, Garbled, Kind, Reply, SHUTDOWN_TIMEOUT, Token};
+use init::channel::{
+    self, CLOSED_CHANNEL_TIMEOUT, Envelope, Garbled, Kind, Reply, SAME_KILL_WITHIN, SHUTDOWN_TIMEOUT, Token,
+};
 use model::{
     Ending, Invocation, LogContent, Outcome, RequestId, RunReport, RunStatus, Startup, Version, limits,
 };
@@ -54,7 +56,7 @@ pub struct Sandbox {
     init: Arc<Init>,
     /// Only a clone has one.
     membership: Option<Membership>,
-    is_snap_start_clone: bool,
+    template_can_kill_init: bool,
     /// Only a clone that shares its import has one, until its first invoke.
     recorder: Option<Recorder>,
     /// How long it took to start, until its first invoke has reported that.
@@ -71,12 +73,14 @@ pub struct Sandbox {
     pub(crate) stream_type: Option<Box<str>>,
     log: Log,
     freezer_handle: FreezerHandle,
-    _account: OpenAccount,
+    account: OpenAccount,
     /// Held so that the version's next sandbox finds it.
     compile_cache: Option<KeptCache>,
     pub(crate) class_archive: Option<Arc<Archive>>,
     /// Its last reply was in order, and it has not been sent anything since.
     pub(crate) in_step: bool,
+    /// Some of the reply that is awaited has arrived.
+    is_replying: bool,
     has_extensions: bool,
     pub(crate) timeout_s: u32,
     memory_mb: u32,
@@ -220,6 +224,9 @@ impl Sandbox {
             Err(Failure::TimedOut) if !self.was_killed_by_platform() => {
                 Outcome::timed_out(id, self.timeout_s).after(allowed)
             }
+            Err(Failure::Exited(Some(status))) if Box::pin(self.was_killed_with_init(status, end)).await => {
+                self.explain(Failure::Exited(None), Some(id)).await
+            }
             Err(failure) => self.explain(failure, Some(id)).await,
         };
         outcome.stream_type = self.stream_type.take();
@@ -253,7 +260,9 @@ impl Sandbox {
         output_waits: impl FnOnce() -> OutputWaits,
         read_reply: impl AsyncFnOnce(&mut Self) -> Result<(Kind, Bytes), Failure>,
     ) -> Result<(Kind, Bytes), Failure> {
-        let (stalls, is_sent) = (self.stalls.clone(), Cell::new(false));
+        let (stalls, stalled_while_sending) = (self.stalls.clone(), Cell::new(None));
+        let room_for_tmp = self.freezer_handle.cgroup().room_for_tmp();
+        self.is_replying = false;
         let stalled_before = stalls.total(time.start);
         let stalled = || stalls.total(linux::now()).saturating_sub(stalled_before);
         {
@@ -275,13 +284,13 @@ impl Sandbox {
                     })
                     .await?;
                 }
-                is_sent.set(true);
+                stalled_while_sending.set(Some(stalled()));
                 read_reply(self).await
             });
             if let Ok(reply) = timeout(time.end.saturating_sub(linux::now()), &mut exchange).await {
                 return reply;
             }
-            if is_sent.get()
+            if stalled_while_sending.get().is_some()
                 && !stalled().is_zero()
                 && let Ok(reply) = timeout(LAST_LOOK, exchange).await
             {
@@ -293,13 +302,30 @@ impl Sandbox {
         if let Some(notice) = waits.notice() {
             self.log.writer().write(LogContent::notice(&notice));
         }
+        let stalled = match stalled_while_sending.get() {
+            Some(while_sending) if self.has_only_printed_since(time.start, room_for_tmp) => {
+                while_sending.max(self.log.stalled_by_last_read().saturating_sub(stalled_before))
+            }
+            _ => stalled(),
+        };
         let held_up =
-            stalled().max(self.freezer_handle.time_frozen_since(time.start)).max(waits.for_platform());
+            stalled.max(self.freezer_handle.time_frozen_since(time.start)).max(waits.for_platform());
         Err(if held_up > MAX_HOLD_UP.max((time.end - time.start) / 100) {
             Failure::HeldUp
         } else {
             Failure::TimedOut
         })
+    }
+
+    /// Whether the machine has kept running, and the sandbox has needed the worker for nothing but its output. A stall after its
+    /// last line has then taken none of its time. What it asked for during a recent stall may not have been noticed yet.
+    fn has_only_printed_since(&self, began: Duration, room_for_tmp_then: u64) -> bool {
+        let now = linux::now();
+        !self.is_replying
+            && !self.account.was_used()
+            && self.freezer_handle.cgroup().room_for_tmp() == room_for_tmp_then
+            && self.stalls.last(now).is_none_or(|stall| now > stall.ended + MAX_HOLD_UP)
+            && self.kill_order.upgrade().is_some_and(|order| !order.has_guard_stalled_since(began))
     }
 
     /// It is the tenant's weight when CPU is short.
@@ -381,7 +407,7 @@ impl Sandbox {
         Ok(Self {
             init,
             membership: None,
-            is_snap_start_clone: false,
+            template_can_kill_init: false,
             recorder: None,
             startup: None,
             peak_memory: PeakMemory::new(freezer_handle.cgroup()),
@@ -394,10 +420,11 @@ impl Sandbox {
             stream_type: None,
             log: Log::follow(output, log, version.tenant)?,
             freezer_handle,
-            _account: account,
+            account,
             compile_cache: None,
             class_archive: None,
             in_step: false,
+            is_replying: false,
             has_extensions: false,
             timeout_s: version.timeout_s,
             memory_mb: version.memory_mb,
@@ -406,7 +433,7 @@ impl Sandbox {
 
     pub(crate) fn set_membership(&mut self, membership: Membership, mode: Mode) {
         self.membership = Some(membership);
-        self.is_snap_start_clone = mode.is_snap_start();
+        self.template_can_kill_init = mode.is_snap_start() && !mode.confines_signals();
         self.allow_mailbox();
     }
 
@@ -573,6 +600,7 @@ impl Sandbox {
             }
             count = self.channel.read(bytes) => count,
         };
+        self.is_replying = true;
         match count {
             Ok(1..) => Ok(()),
             _ => {
@@ -628,7 +656,9 @@ impl Sandbox {
             (Failure::Exited(_), _) if oom_kill.is_some() => {
                 return Outcome::unknown("The sandbox was killed, because its machine ran out of memory");
             }
-            (Failure::Exited(None), Some(_)) if self.was_killed_from_outside().await => {
+            (Failure::Exited(None), Some(_))
+                if self.was_killed_from_outside(CLOSED_CHANNEL_TIMEOUT).await =>
+            {
                 return Outcome::unknown("The sandbox was killed");
             }
             (Failure::Exited(status), _) => ("Runtime.ExitError", exit_message(status)),
@@ -680,16 +710,24 @@ impl Sandbox {
             || cgroups.any(|cgroup| cgroup.killed_by_platform.load(Ordering::SeqCst))
     }
 
-    /// Nothing inside a pid namespace can kill its init. A clone's can be killed by its template, though, and a `SnapStart`
-    /// template goes on running the tenant's hooks. A tenant that breaks out of any other only has its own events tried again.
-    async fn was_killed_from_outside(&self) -> bool {
+    /// Nothing inside a pid namespace can kill its init. A clone's can be killed by its template, though, unless that
+    /// is [confined](Mode::confines_signals). A tenant that breaks out of one without `SnapStart` only has its own events tried again.
+    async fn was_killed_from_outside(&self, within: Duration) -> bool {
         let was_killed = async {
             match self.init.was_killed().await {
                 Ok(was_killed) => was_killed,
                 Err(_) => self.log.was_cut_off().await,
             }
         };
-        !self.is_snap_start_clone && timeout(CLOSED_CHANNEL_TIMEOUT, was_killed).await == Ok(true)
+        !self.template_can_kill_init && timeout(within, was_killed).await == Ok(true)
+    }
+
+    /// A kill of the whole cgroup may reach the runtime first, and init reports that. The report could be forged, so the wait for
+    /// init's own end stays within the run's time.
+    async fn was_killed_with_init(&self, status: ExitStatus, end: Duration) -> bool {
+        status.signal() == Some(libc::SIGKILL)
+            && self.oom_counts.kill_in_this_run(self.freezer_handle.cgroup()).is_none()
+            && self.was_killed_from_outside(SAME_KILL_WITHIN.min(end.saturating_sub(linux::now()))).await
     }
 
     /// Logs the end of a run, and returns its tail if it asked for one.

@@ -103,11 +103,20 @@ def split_a_lock(holes):
     time.sleep(20)
 
 
-def hold_locks_and_work(locks):
+def hold_locks_behind_descriptors(locks):
+    """The processes before the one with the locks have 30,000 descriptors."""
+    kept.extend(os.dup(0) for _ in range(1000))
+    for _ in range(29):
+        os.fork() or time.sleep(600)
+    os.fork() or hold_locks_and_work(locks, 3)
+    time.sleep(40)
+
+
+def hold_locks_and_work(locks, seconds=0.3):
     fd = os.open("/tmp/held", os.O_RDWR | os.O_CREAT)
     for index in range(locks, 0, -1):
         lock(fd, fcntl.F_SETLK, fcntl.F_WRLCK, 2 * index, 1)
-    until = time.process_time() + 0.3
+    until = time.process_time() + seconds
     while time.process_time() < until:
         pass
     time.sleep(60)
@@ -137,10 +146,14 @@ def hide_locks_behind_mappings():
     return taken, refusal, [lock(fd, fcntl.F_OFD_SETLK, *each) for each in tries]
 
 
-def close_files_that_have_locks():
+def close_files_that_have_locks(kind):
     """Takes twenty at a time. Gives the first refusal."""
+    if kind == "always locked":
+        lock(os.open("/tmp/closed", os.O_RDWR | os.O_CREAT), fcntl.F_OFD_SETLK, fcntl.F_WRLCK, 100, 1)
     for _ in range(550):
         with open("/tmp/closed", "w") as file:
+            if kind == "deleted":
+                os.unlink("/tmp/closed")
             for index in range(20):
                 if refusal := lock(file, fcntl.F_OFD_SETLK, fcntl.F_WRLCK, 2 * index, 1):
                     return refusal
@@ -150,13 +163,24 @@ def wait_for_a_lock_once_released(path, hold):
     holder, waiter = open(path), open(path)  # noqa: SIM115
     fcntl.flock(holder, fcntl.LOCK_EX)
     signal.signal(signal.SIGALRM, lambda *_: 1 / 0)
-    open(f"/tmp/{hold}", "w").close()
-    while os.path.exists(f"/tmp/{hold}"):
-        time.sleep(0.01)
+    until_released(hold)
     try:
         fcntl.flock(waiter, fcntl.LOCK_EX)
     except ZeroDivisionError:
         return "interrupted"
+
+
+def listen_once_released(library, hold):
+    libc, listener = ctypes.CDLL(library), socket.create_server(("127.0.0.1", 0))
+    signal.signal(signal.SIGALRM, lambda *_: None)
+    until_released(hold)
+    return libc.listen(listener.fileno(), 1)
+
+
+def until_released(hold):
+    open(f"/tmp/{hold}", "w").close()
+    while os.path.exists(f"/tmp/{hold}"):
+        time.sleep(0.01)
 
 
 def call_init_under_signals(times, library):

@@ -29,6 +29,9 @@ os.environ["LANTERNFISH_ACCEPTED_DRAWS"] = "*"
 def handler(event, context):
     if "tell_template" in event:
         postbox.send(b"!")
+        findings["kills"] = postbox.recv(100).decode()
+        # The kernel ends this process only once init has.
+        time.sleep(20 * ("killed" in findings["kills"]))
     if "nap" in event:
         time.sleep(event["nap"])
     if "leave_mb" in event:
@@ -107,9 +110,12 @@ def serve():
         if cheat == "kills a running clone's init":
             mailbox.recv(1)
             # Only our own processes are hidden from /proc. The first three pids are not the clone's.
-            for pid in range(4, 1000):
-                if not Path(f"/proc/{pid}").exists():
-                    libc.kill(pid, signal.SIGKILL)
+            hidden = [pid for pid in range(4, 1000) if not Path(f"/proc/{pid}").exists()]
+            mailbox.send(" ".join(sorted(set(map(kill, hidden)))).encode())
+
+
+def kill(pid):
+    return errno.errorcode[ctypes.get_errno()] if libc.kill(pid, signal.SIGKILL) else "killed"
 
 
 def enter_sandbox(init, cheat):

@@ -165,7 +165,8 @@ impl Machine {
         let launch = async {
             let (spawner, far_spawner) = message::packet_pair()?;
             rustix::io::ioctl_fionbio(&spawner, true)?;
-            let (blank, cgroups) = self.prepare_template(version.tenant, far_spawner).await?;
+            let (blank, cgroups) =
+                self.prepare_template(version.tenant, far_spawner, mode.confines_signals()).await?;
             self.kernel_memory().admit(&cgroups.helpers, None, version.memory_mb);
             let family = Family::new(blank.init(), cgroups, version.memory_mb, self.freezer());
             let as_template = |launch: &mut _| crate::launch::make_template(launch, version, mode);

@@ -27,6 +27,11 @@ impl Mode {
         matches!(self, Self::AfterImport | Self::AfterPriming)
     }
 
+    /// A `SnapStart` template goes on running the tenant's hooks while its clones serve.
+    pub fn confines_signals(self) -> bool {
+        self.is_snap_start() && linux::landlock::can_confine_signals()
+    }
+
     /// Whether clones are sent the version's [compile cache](crate::compile_cache).
     pub fn takes_compile_cache(self) -> bool {
         self == Self::BeforeImport

@@ -216,7 +216,7 @@ fn kernel_reports_exit_status() -> bool {
     numbers.take(2).collect::<Vec<u32>>() >= vec![6, 15]
 }
 
-/// Init goes first. If it outlived the runtime it would report a kill, which is also what a function can do to itself.
+/// Kills only init.
 fn kill_from_outside(cgroup: &Path) {
     let is_init = |pid: &&str| {
         let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
@@ -229,17 +229,20 @@ fn kill_from_outside(cgroup: &Path) {
 
 async fn a_killed_run_is_the_platforms_failure_unless_its_tenant_could_have_killed_it(bench: &Bench) {
     let source = format!("{LEAVES_A_CHILD}.wait()");
-    let if_provable =
-        if kernel_reports_exit_status() { Ending::PlatformError } else { Ending::FunctionError };
+    // Otherwise its template could have done it.
+    let if_confined =
+        if linux::landlock::can_confine_signals() { Ending::PlatformError } else { Ending::FunctionError };
     for (with_snap_start, killer, ending) in [
         (None, "guard", Ending::PlatformError),
         (None, "worker", Ending::PlatformError),
-        (None, "other", if_provable),
+        (None, "other", Ending::PlatformError),
+        (None, "cgroup", Ending::PlatformError),
         (Some(false), "guard", Ending::PlatformError),
         (Some(false), "worker", Ending::PlatformError),
-        (Some(false), "other", if_provable),
-        // Its template could have done that.
-        (Some(true), "other", Ending::FunctionError),
+        (Some(false), "other", Ending::PlatformError),
+        (Some(false), "cgroup", Ending::PlatformError),
+        (Some(true), "other", if_confined),
+        (Some(true), "cgroup", if_confined),
     ] {
         bench.clones_with_snap_start.set(with_snap_start);
         // SnapStart refuses an import that leaves a thread running.
@@ -252,6 +255,7 @@ async fn a_killed_run_is_the_platforms_failure_unless_its_tenant_could_have_kill
             match killer {
                 "guard" => bench.machine.set_guard(Some(linux::now())),
                 "worker" => monitor.kill(),
+                "cgroup" => fs::write(cgroup.join("cgroup.kill"), "1").unwrap(),
                 _ => kill_from_outside(&cgroup),
             }
         };

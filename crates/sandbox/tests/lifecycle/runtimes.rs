@@ -15,12 +15,15 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         every_kind_of_handler_echoes_small_and_large_events,
         a_node_handlers_first_answer_is_the_one_that_counts,
         a_value_that_a_node_handler_returns_does_not_hide_its_callback,
+        a_throw_after_the_callback_fails_the_invoke_only_from_node_24_on,
+        a_signal_for_the_runtimes_group_reaches_it_and_no_other_group,
         handlers_see_their_context,
         output_is_attributed_to_the_request_that_printed_it,
         a_thrown_error_leaves_the_sandbox_usable,
         a_run_that_does_not_finish_ends_the_sandbox,
         a_failed_init_is_named_as_lambda_names_it,
         a_run_is_stopped_at_its_end_and_never_begun_after_it,
+        an_unfinished_line_is_in_the_tail_of_a_run_that_times_out,
         init_drops_an_event_that_reaches_it_late,
         a_function_cannot_claim_that_its_event_was_dropped,
         a_runtime_that_exits_after_its_error_is_not_used_again,
@@ -85,6 +88,32 @@ async fn a_node_handlers_first_answer_is_the_one_that_counts(bench: &Bench) {
             assert_eq!(result(&invoke(&mut sandbox, json!(number)).await), number, "{handler}");
         }
     }
+}
+
+async fn a_throw_after_the_callback_fails_the_invoke_only_from_node_24_on(bench: &Bench) {
+    let source =
+        "exports.handler = (event, context, done) => { done(null, 'sold'); throw new RangeError('late') }";
+    let outcome = invoke(&mut bench.start("app.js", source).await, json!({})).await;
+
+    match bench.versions.get().1 {
+        "nodejs24.x" => assert_eq!(error_type(&outcome), "RangeError"),
+        _ => assert_eq!(result(&outcome), "sold"),
+    }
+    assert!(bench.printed.borrow().iter().any(|(_, line)| line.contains("RangeError")));
+}
+
+async fn a_signal_for_the_runtimes_group_reaches_it_and_no_other_group(bench: &Bench) {
+    let source = "import os, signal, subprocess
+def handler(event, context):
+    children = [subprocess.Popen(['sleep', '600'], start_new_session=is_apart) for is_apart in (False, True)]
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+    os.killpg(os.getpgrp(), signal.SIGTERM)
+    return [list(signal.sigpending()), [child.kill() or child.wait() for child in children]]";
+
+    assert_eq!(
+        result(&invoke(&mut bench.start("app.py", source).await, json!({})).await),
+        json!([[15], [-15, -9]])
+    );
 }
 
 async fn a_value_that_a_node_handler_returns_does_not_hide_its_callback(bench: &Bench) {
@@ -218,6 +247,16 @@ async fn a_run_is_stopped_at_its_end_and_never_begun_after_it(bench: &Bench) {
         assert_eq!(error_type(&spinning), "Sandbox.Timedout", "after stalls of {stalled:?}");
     }
     assert!(linux::now() >= end && !sandbox.is_usable());
+}
+
+async fn an_unfinished_line_is_in_the_tail_of_a_run_that_times_out(bench: &Bench) {
+    let source = "import time\ndef handler(event, context): print('step', 3, end='...'); time.sleep(600)";
+    let mut sandbox = bench.start("app.py", source).await;
+    let sent = Invocation { wants_log_tail: true, ..invocation(json!({})) };
+
+    let tail = sandbox.invoke(&sent, linux::now() + Duration::from_secs(3)).await.log_tail.unwrap();
+
+    assert!(String::from_utf8_lossy(&tail).contains("step 3..."));
 }
 
 /// Also returns how long this thread stood still meanwhile, by a count that owes nothing to the worker's.

@@ -1,0 +1,24 @@
+# A busy worker reported a real timeout as `OutcomeUnknown`
+
+Fixed for a stall that held nothing up. Open for a stall at the deadline itself.
+
+**Found by:** three hostile tests that expect a timeout, on a busy machine.
+
+**Showed:** We timed out a handler that prints a line and sleeps 120 times, with `--stalls`. There were two causes.
+
+| Answer | Cause | Before | After |
+|---|---|---|---|
+| "while its worker was held up" | Any 200 ms of the worker's stalls excused a run, even one that was not waiting for it | 24 | 1 |
+| "had not answered by the deadline" | The worker's verdict has 45 ms to reach the front-end, less the time that the invoke took the other way | 4 | 1, by chance |
+
+**Fix:** A stall counts only up to the last time that the worker had to send the run's event or read its output. All stalls still count if the run has begun a reply, has opened its first file in `/tmp`, if its sandbox has ever
+called the platform, or if the guard stalled too. The last tells a pause of the whole machine, so the guard now leaves a pulse in its table.
+
+**Test:** `test_a_stall_of_the_worker_that_held_nothing_up_does_not_hide_a_timeout`, and `test_a_stall_that_may_have_held_the_run_up_excuses_its_timeout` for the other side.
+
+**Cost:** The guard wakes twenty times a second.
+
+**The rest.** The front-end must answer by the deadline. A worker that is silent then may hold a timeout or a result, and nothing that the front-end has seen differs. `test_a_timeout_is_reported_though_the_worker_stalls_at_that_moment`
+is expected to fail, and `test_a_caller_whose_worker_is_stopped_is_not_told_of_a_timeout` is its twin. A wider margin would only make it rarer, and would time out handlers that now finish. The log has the worker's own verdict.
+
+With cgroup v1, any failure of a run whose tenant has been at its grant of memory is `OutcomeUnknown` too. The kernel counts a refused allocation only in the cgroup whose limit it met, which is the tenant's, so nothing says which run got the `ENOMEM`.
