@@ -19,7 +19,11 @@ def cluster(own_cluster):
     return own_cluster(*etcd.SMALL)
 
 
-@known_issue("stopped_frontend_answers_late")
+@pytest.mark.xfail(
+    raises=urllib3.exceptions.TimeoutError,
+    strict=True,
+    reason="journal/bugs/stopped_frontend_answers_late.md",
+)
 def test_a_front_end_that_is_stopped_answers_within_the_timeout(cluster):
     tenant = cluster.new_tenant()
     tenant.deploy(Timeout=1)

@@ -28,6 +28,23 @@ def handler(event, context):
     time.sleep(event.get("sleep_s", 0))
     return "done"
 """
+PAUSES_BEFORE_HANDLER = """
+import os, sys, time
+
+def hold(name):
+    os.mknod(held := "/tmp/" + name)
+    while os.path.exists(held):
+        time.sleep(0.02)
+
+def handler(event, context):
+    hold(event["begun"])
+
+def pause(frame, kind, _):
+    if kind == "call" and frame.f_code is handler.__code__:
+        hold(frame.f_locals["event"]["paused"])
+
+sys.setprofile(pause)
+"""
 CALLS_ONCE = """
 import os, time
 import boto3, botocore.config, botocore.exceptions
@@ -116,6 +133,34 @@ def test_a_run_that_waits_for_its_sandbox_never_begins_once_its_link_has_broken(
 
         assert answer.result().error["errorType"] == UNKNOWN
         assert runs_once_all_have_ended(cluster, hold) == 0
+
+
+class BeganLate(Exception):
+    pass
+
+
+@pytest.mark.xfail(
+    raises=BeganLate, strict=True, reason="journal/bugs/run_begins_after_its_caller_was_answered.md"
+)
+@pytest.mark.skipif(os.geteuid() != 0, reason="taking a node's sockets takes root")
+def test_nor_does_one_whose_runtime_stands_still_just_before_the_handler(own_cluster):
+    """A profiler's hook stands in for a pause at that instruction."""
+    cluster = own_cluster("--workers", 1, "--partitions", 1, "--frontends", 1)
+    tenant = cluster.new_tenant()
+    tenant.deploy_without_templates(code=zip_of({"index.py": PAUSES_BEFORE_HANDLER}), Timeout=60)
+    with ThreadPoolExecutor() as pool, Hold() as pause, Hold() as handler:
+        answer = pool.submit(
+            tenant.invoke, event={"paused": pause.event["hold"], "begun": handler.event["hold"]}
+        )
+        eventually(lambda: pause.runs)
+        break_links(cluster, "frontend-0", "worker-0")
+        assert answer.result().error["errorType"] == UNKNOWN
+
+        pause.release()
+
+        eventually(lambda: handler.runs or "REPORT" in tenant.cli("logs", "sample").stdout)
+        if handler.runs:
+            raise BeganLate
 
 
 def test_a_first_run_never_begins_once_the_second_has_answered(own_cluster):

@@ -319,7 +319,7 @@ def test_broken_code_that_had_no_room_for_its_template_does_not_go_live(with_102
     eventually(lambda: version("broken")["State"] == "Failed", within=120)
 
 
-@pytest.mark.xfail(reason="journal/bugs/long_runs_keep_borrowed_seats.md")
+@pytest.mark.xfail(strict=True, reason="journal/bugs/long_runs_keep_borrowed_seats.md")
 def test_a_tenant_gets_its_share_of_seats_beside_runs_that_sleep(own_cluster):
     cluster = own_cluster(*ONE_WORKER, "--set", "sandboxes_per_host=32")
     hog, shop = cluster.new_tenant(), cluster.new_tenant()

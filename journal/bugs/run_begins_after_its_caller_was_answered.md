@@ -21,6 +21,7 @@ in the first the handler's first line then comes after the answer. So a run coun
 
 **Test:** `tests/test_late_starts.py`, and `stories/late_starts.rs` in `crates/proof`. The judge checks every start against its client's answer, in the simulator and the model checker.
 `crates/sabotage` takes out five clauses of the rule. The mailbox's case and the large payload's have no test of their own.
+`test_nor_does_one_whose_runtime_stands_still_just_before_the_handler` shows the case that is left, and is expected to fail. Killing a run whose link breaks would pass it, but not one in which the link is only silent.
 
 **Cost:** A cold start of over 200 ms takes one more round trip, and waits if its front-end is paused. An answer that gives up a run is late by what is left of that run's permit: up to 250 ms,
 and more after repeated renewals. If the client of a function with `retry-on-host-loss` hangs up, a run that has not begun is dropped.

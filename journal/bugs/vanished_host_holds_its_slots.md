@@ -19,5 +19,8 @@ An owner that is lost together with the host can tell its successor nothing, unl
 record that host's leases, which would spare other tenants' allowances and let a starved owner go. That was not built: it needs a record of
 up to 400 runs for each silent host, and another way of charging them, for a second fault within one run's timeout.
 
-**Test:** `a_vanished_host_does_not_hold_a_slot_for_a_whole_timeout` in `crates/proof/src/stories/known_issues.rs`, and
+**Some wait must stay.** An owner can't tell a host that has vanished from one that is cut off, and that host can't tell a cut from a partition that has no owner. If its runs are to outlast
+a time without an owner, their slots must be held for at least as long. So a shorter wait is only a shorter outage of placement that kills every run.
+
+**Test:** `a_vanished_host_does_not_hold_a_slot_for_a_whole_timeout`. Also `the_slot_of_a_vanished_host_is_free_within_seconds` in `crates/proof/src/stories/known_issues.rs`, and
 `a_starved_owner_hands_its_partition_over_although_a_host_is_silent` in `crates/lease/tests/balance.rs`, both expected to fail.
