@@ -62,21 +62,20 @@ def test_so_is_the_one_error_that_7454c13_saved(tmp_path):
         assert [line.split("\n")[0] for line in first_answer(tenant, "sample")] == ["Error: no"]
 
 
-@pytest.mark.xfail(strict=False, reason="journal/bugs/lost_segment_stops_log_migration.md")
 def test_a_store_that_lost_its_disk_does_not_stand_in_for_one_that_is_down(tmp_path):
+    # Nothing can be moved while this file is in the way.
+    (obstacle := tmp_path / "data/bucket/logs").parent.mkdir(parents=True)
+    obstacle.touch()
     with opened(tmp_path, "e917dc1") as (tenant, _):
         cluster = tenant.cluster
-        eventually(lambda: all(batches_left(cluster, index) is None for index in range(3)))
         for node in cluster.nodes("control"):
             cluster.cli("node", "stop", node["name"])
-            shutil.rmtree(node["data_dir"])
-        shutil.rmtree(cluster.dir / "data/bucket/logs")
+        obstacle.unlink()
         # The first has missed every line, the second has a new disk, and only the third has them.
-        stream = json.dumps({"name": "LOGS", "subjects": ["log.>"]}).encode()
-        assert b'"error"' not in store(cluster, 0).request("$JS.API.STREAM.CREATE.LOGS", stream)
+        assert b'"error"' not in store(cluster, 0).request("$JS.API.STREAM.PURGE.LOGS")
+        assert b'"error"' not in store(cluster, 1).request("$JS.API.STREAM.DELETE.LOGS")
+        assert batches_left(cluster, 2)
         cluster.cli("node", "stop", STORES[2])
-        shutil.rmtree(cluster.dir / "data" / STORES[2])
-        run("tar", "-xf", ROOT / "tests/folders/e917dc1.tar.xz", "-C", cluster.dir, f"./data/{STORES[2]}")
         cluster.cli("node", "start", "control-0")
         cluster.until_ready("control-0")
 
@@ -86,6 +85,26 @@ def test_a_store_that_lost_its_disk_does_not_stand_in_for_one_that_is_down(tmp_p
 
         cluster.cli("node", "start", STORES[2])
         assert [line for line in first_answer(tenant, "sample") if line.startswith("line")] == SAVED
+
+
+def test_the_move_goes_on_though_the_bucket_has_lost_what_was_moved_before(tmp_path):
+    with opened(tmp_path, "e917dc1") as (tenant, _):
+        cluster = tenant.cluster
+        eventually(lambda: all(batches_left(cluster, index) is None for index in range(3)))
+        controls = [node["name"] for node in cluster.nodes("control")]
+        eventually((cluster.dir / "data" / controls[0] / "log-heads").exists)
+        for name in *controls, STORES[2]:
+            cluster.cli("node", "stop", name)
+        shutil.rmtree(cluster.dir / "data/bucket/logs")
+        shutil.rmtree(cluster.dir / "data" / STORES[2])
+        run("tar", "-xf", ROOT / "tests/folders/e917dc1.tar.xz", "-C", cluster.dir, f"./data/{STORES[2]}")
+
+        for name in STORES[2], controls[0]:
+            cluster.cli("node", "start", name)
+
+        eventually((cluster.dir / "data/bucket/logs/migrated").exists)
+        with refused(503, "ServiceUnavailableException", "missing from the bucket"):
+            tenant.connect("logs").filter_log_events(logGroupName="/aws/lambda/sample")
 
 
 def test_copies_that_differ_are_merged_though_control_nodes_crash_and_a_store_is_down(tmp_path):

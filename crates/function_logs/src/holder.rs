@@ -9,7 +9,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -286,18 +286,20 @@ impl Appender {
 struct Migrated(HashSet<(u64, u64)>, RandomState);
 
 impl Migrated {
+    /// The batches of a segment that is missing or damaged are taken again. If it returns, a read gives each line once by its number.
     async fn load(holder: &Holder) -> Result<Self> {
         let (chain, mut migrated) = (holder.chain.borrow().clone(), Self::default());
-        if chain.gaps().next().is_some() {
-            bail!("a segment is missing, so nothing says which batches have been migrated");
-        }
         for segment in chain.segments.into_iter().filter(|segment| segment.has_migrated_batches) {
-            let whole = holder.storage.fetch_whole(segment).await?;
-            let add = holder.storage.compute(move |seal| {
-                whole.batches(seal)?.try_for_each(|batch| batch.map(|batch| _ = migrated.insert(&batch)))?;
-                anyhow::Ok(migrated)
+            let mut part = Self(HashSet::new(), migrated.1.clone());
+            let add = holder.storage.scan(segment, 0..segment.bytes, move |seal, whole| {
+                whole.batches(seal)?.try_for_each(|batch| batch.map(|batch| _ = part.insert(&batch)))?;
+                Ok(part.0)
             });
-            migrated = add.await?;
+            match add.await {
+                Ok(numbers) => migrated.0.extend(numbers),
+                Err(error) if bucket::damage::report(&error) => {}
+                Err(error) => return Err(error),
+            }
         }
         Ok(migrated)
     }

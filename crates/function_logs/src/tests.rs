@@ -585,3 +585,19 @@ async fn three_servers_copies_are_migrated_once_whichever_node_crashes() {
 
     assert!(given == Vec::from_iter((1..=8).map(text)));
 }
+
+#[tokio::test]
+async fn a_migration_goes_on_without_a_missing_segment_and_repeats_no_line_when_it_returns() {
+    let cluster = Cluster::new();
+    let (first, second) = (cluster.node(), cluster.node());
+    let batch = |number: u64| Batch::new(LOG, "sample", number, &[line(1, &number.to_string())]);
+    send_from(Source::MIGRATION, &first, &batch(1)).await;
+    let restore = cluster.hide(cluster.last_segment(&first).await);
+    send_from(Source::MIGRATION, &first, &batch(2)).await;
+
+    second.holder(Shard::of(LOG)).await.unwrap().append([1, 2, 3].map(batch).into(), true).await.unwrap();
+
+    restore();
+    sweep(&second).await;
+    assert_eq!(read(&second, LogQuery { limit: Some(1), ..all() }).await, ["1", "2", "3"]);
+}
