@@ -77,8 +77,15 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
     let owners = owners::Owners::link(&config.topology, &identity);
     let asked = owners.clone();
     let last_leases = Box::new(move || Box::pin(asked.clone().last_leases()) as _);
-    let logs =
-        LogService::start(&config, bucket.clone(), store_clock.clone(), mirror.clone(), last_leases).await?;
+    let logs = LogService::start(
+        &config,
+        bucket.clone(),
+        store_clock.clone(),
+        mirror.clone(),
+        last_leases,
+        logs::groups::stored_limits,
+    )
+    .await?;
     let clock = store_clock.clone();
     let clock = Box::new(move || clock.now_at_least() / 1000);
     let lease_ages = history::lease_ages(owners.clone(), &config.topology);

@@ -28,14 +28,13 @@ pub struct Batch {
 
 impl Batch {
     pub fn new(log: LogId, function: &str, number: u64, entries: &[LogEntry]) -> Self {
-        let times = |entry: &LogEntry| Times { first_ms: entry.first_ms(), last_ms: entry.unix_ms };
         Self {
             log,
             function: function.to_owned(),
             source: Source::MIGRATION,
             number,
             position: Position::default(),
-            times: entries.iter().map(times).fold(Times::NONE, Times::union),
+            times: entries.iter().map(Times::of).fold(Times::NONE, Times::union),
             is_reports: entries.first().is_some_and(LogEntry::is_routine_report),
             entries: encode(&entries).into(),
         }
@@ -101,6 +100,10 @@ pub struct Times {
 
 impl Times {
     pub const NONE: Self = Self { first_ms: u64::MAX, last_ms: 0 };
+
+    pub fn of(entry: &LogEntry) -> Self {
+        Self { first_ms: entry.first_ms(), last_ms: entry.unix_ms }
+    }
 
     pub fn union(self, other: Self) -> Self {
         Self { first_ms: self.first_ms.min(other.first_ms), last_ms: self.last_ms.max(other.last_ms) }

@@ -26,7 +26,7 @@ impl Chain {
             previous: Option<Position>,
         }
         let mut listed = listing.segments.clone();
-        listed.sort_by_key(|segment| (segment.bounds.last, segment.epoch));
+        listed.sort_by_key(|segment| (segment.bounds.last, segment.epoch, segment.level));
         let mut best = BTreeMap::<Position, Path>::new();
         for &last in &listed {
             let after = last.bounds.after;
@@ -65,6 +65,11 @@ impl Chain {
         &self.segments[self.segments.partition_point(|segment| segment.bounds.last <= position)..]
     }
 
+    /// What the floor would be, had the segments up to `position` expired.
+    pub fn floor_at(&self, position: Position) -> Position {
+        self.since(position).first().map_or(self.head(), |it| it.bounds.after.min(position)).max(self.floor)
+    }
+
     /// The segments after the last gap. Nothing before it is merged or deleted, since it may yet be filled.
     pub fn unbroken(&self) -> &[Segment] {
         self.since(self.gaps().last().unwrap_or_default())
@@ -82,15 +87,20 @@ impl Chain {
         self.directories.retain(|directory| directory.last > until);
     }
 
+    /// Whether a segment of the chain has the same range, and so the same lines but for those that were erased.
+    pub fn has_twin_of(&self, stray: &Segment) -> bool {
+        let range = |segment: &Segment| (segment.bounds.after, segment.bounds.last);
+        self.since(stray.bounds.after).first().map(range) == Some(range(stray))
+    }
+
     /// Whether one segment of the chain takes the stray's place. This is a strict order, so two holders never each
     /// delete the copy that the other relies on.
     pub fn supersedes(&self, stray: &Segment) -> bool {
         let (after, last) = (stray.bounds.after, stray.bounds.last);
         self.since(after).first().is_some_and(|own| {
-            let is_same_range = (own.bounds.after, own.bounds.last) == (after, last);
             own.bounds.after <= after
                 && last <= own.bounds.last
-                && (!is_same_range || own.epoch > stray.epoch)
+                && (!self.has_twin_of(stray) || (own.epoch, own.level) > (stray.epoch, stray.level))
         })
     }
 }

@@ -1,4 +1,4 @@
-//! A holder's background work: merging small segments into large ones, writing their directories, and deleting those that are no longer needed.
+//! A holder's background work: merging small segments into large ones, erasing lines, writing their directories, and deleting those that are no longer needed.
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, HashMap, HashSet};
@@ -11,11 +11,13 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
 use wire::report_failure;
 
-use crate::batch::Batch;
+use crate::batch::{Batch, Times};
 use crate::chain::Chain;
 use crate::directory::Directory;
 use crate::holder::Holder;
 use crate::ledger::Ledger;
+use crate::limits::Rules;
+use crate::pruning::{Pruner, erase_ended};
 use crate::segment::{Fetched, Segment, SegmentWriter};
 use crate::shard::Position;
 use crate::tuning::*;
@@ -34,20 +36,28 @@ pub fn start(holder: &Arc<Holder>) {
 
 async fn merge_forever(holder: Arc<Holder>) {
     let (mut changes, mut damaged) = (holder.chain.subscribe(), HashSet::new());
-    let period_ms = period_ms(&holder);
+    let (storage, period_ms, mut pruner) = (&holder.storage, period_ms(&holder), Pruner::default());
     loop {
+        let rules = (storage.rules)(holder.shard);
         // Only this task drops segments from the chain, so a merge's inputs are still in it when the merge ends.
-        holder.chain.send_modify(|chain| chain.expire(holder.storage.horizon()));
+        holder.chain.send_modify(|chain| chain.expire(storage.horizon_by(&rules)));
         let inputs = plan(changes.borrow_and_update().unbroken(), period_ms, &damaged).map(<[_]>::to_vec);
-        let Some(inputs) = inputs else {
-            _ = timeout(SWEEP_INTERVAL, changes.changed()).await;
-            continue;
+        let has_worked = match inputs {
+            Some(inputs) => merge(&holder, inputs, &rules, &mut damaged).await.map(|()| true),
+            None => {
+                pruner
+                    .step(storage, &rules, &holder.chain, |it| merge(&holder, vec![it], &rules, &mut damaged))
+                    .await
+            }
         };
-        if let Err(error) = merge(&holder, inputs, &mut damaged).await
-            && !holder.has_ended()
-        {
-            report_failure("merge_logs", "bucket", &error);
-            sleep(GAP_SWEEP_INTERVAL).await;
+        match has_worked {
+            Ok(true) => tokio::task::yield_now().await,
+            Ok(false) => _ = timeout(RULES_INTERVAL, changes.changed()).await,
+            Err(_) if holder.has_ended() => return,
+            Err(error) => {
+                report_failure("merge_logs", "bucket", &error);
+                sleep(GAP_SWEEP_INTERVAL).await;
+            }
         }
     }
 }
@@ -88,7 +98,7 @@ pub async fn write_due_directories(holder: &Holder, covered: &mut Position) {
 fn plan<'a>(segments: &'a [Segment], period_ms: u64, damaged: &HashSet<Position>) -> Option<&'a [Segment]> {
     let head = segments.last()?;
     let is_open = |it: &Segment| until_full(&[*it]).is_none() && !damaged.contains(&it.bounds.last);
-    let period = |it: &Segment| it.bounds.last.unix_ms() / period_ms;
+    let period = |it: &Segment| (it.bounds.last.unix_ms() / period_ms, it.is_thinned);
     let mut runs = segments.chunk_by(|a, b| is_open(a) && is_open(b) && period(a) == period(b));
     let inputs = runs.find_map(|run| match run {
         [_] => None,
@@ -111,19 +121,27 @@ fn until_full(segments: &[Segment]) -> Option<usize> {
     last.map(|index| index + 1)
 }
 
-async fn merge(holder: &Holder, inputs: Vec<Segment>, damaged: &mut HashSet<Position>) -> Result<()> {
+async fn merge(
+    holder: &Holder,
+    inputs: Vec<Segment>,
+    rules: &Rules,
+    damaged: &mut HashSet<Position>,
+) -> Result<()> {
     let (storage, epoch) = (&holder.storage, holder.epoch);
     let _turn = storage.merges.acquire().await?;
     let fetches = stream::iter(inputs).map(|segment| storage.fetch_whole(segment));
     let inputs: Vec<_> = fetches.buffered(MERGE_FAN_IN).try_collect().await?;
+    let (past, rules) = (storage.past_retention(rules), rules.clone());
     let merged = storage.compute(move |seal| {
-        merge_sorted(seal, epoch, &inputs).map_err(|error| {
-            let alone = inputs.chunks(1).filter(|input| merge_sorted(seal, epoch, input).is_err());
+        let merge = |inputs| merge_sorted(seal, epoch, inputs, &rules, past);
+        merge(&inputs).map_err(|error| {
+            let alone = inputs.chunks(1).filter(|input| merge(input).is_err());
             (error, Vec::from_iter(alone.map(|input| input[0].segment.bounds.last)))
         })
     });
     match merged.await {
-        Ok(merged) => holder.commit(merged, true).await,
+        Ok(Some(merged)) => holder.commit(merged, true).await,
+        Ok(None) => Ok(()),
         Err((error, culprits)) => {
             bucket::damage::report(&error);
             damaged.extend(culprits);
@@ -132,9 +150,18 @@ async fn merge(holder: &Holder, inputs: Vec<Segment>, damaged: &mut HashSet<Posi
     }
 }
 
-/// A k-way merge, which has one block of each input open at a time.
-fn merge_sorted(seal: &Seal, epoch: Position, inputs: &[Fetched]) -> Result<Fetched> {
+/// A k-way merge, which has one block of each input open at a time. It leaves out the lines that have ended, and gives `None` if
+/// it would change nothing. The cluster's retention has ended up to `past`.
+fn merge_sorted(
+    seal: &Seal,
+    epoch: Position,
+    inputs: &[Fetched],
+    rules: &Rules,
+    past: Position,
+) -> Result<Option<Fetched>> {
     let (first, last) = (inputs[0].segment, inputs[inputs.len() - 1].segment);
+    let is_past = last.bounds.last <= past;
+    let mut has_changed = inputs.len() > 1 || (is_past && !last.is_thinned);
     let level = inputs.iter().map(|input| input.segment.level + 1).max().unwrap_or(0);
     let mut writer =
         SegmentWriter::new(seal, first.shard, epoch, first.bounds.after..last.bounds.last, level);
@@ -148,13 +175,19 @@ fn merge_sorted(seal: &Seal, epoch: Position, inputs: &[Fetched]) -> Result<Fetc
         let is_next =
             |it: &Result<Batch>| it.as_ref().ok().is_none_or(|it| it.log == log && it.function == function);
         while let Some(batch) = readers[number].next_if(is_next) {
-            writer.push(batch?);
+            let mut batch = batch?;
+            has_changed |= erase_ended(&mut batch, rules, is_past);
+            if batch.times != Times::NONE {
+                writer.push(batch);
+            }
         }
         if let Some(Ok(next)) = readers[number].peek() {
             order.push(Reverse((next.log, next.function.clone(), number)));
         }
     }
-    Ok(writer.finish(&ledger))
+    let mut merged = writer.finish(&ledger);
+    merged.segment.is_thinned = is_past;
+    Ok(has_changed.then_some(merged))
 }
 
 /// Compares the bucket with the chain.
@@ -171,7 +204,7 @@ impl Sweeper {
 
     async fn run(mut self) {
         loop {
-            let has_gap = self.holder.chain.borrow().gaps().next().is_some();
+            let has_gap = self.holder.chain.borrow().gaps().last() > Some(self.holder.storage.horizon());
             sleep(if has_gap { GAP_SWEEP_INTERVAL } else { SWEEP_INTERVAL }).await;
             if let Err(error) = self.sweep(DELETION_DELAY).await
                 && !self.holder.has_ended()
@@ -190,7 +223,8 @@ impl Sweeper {
         let listed: HashSet<_> = listing.segments.iter().map(Segment::key).collect();
         let chained: HashSet<_> = chain.segments.iter().map(Segment::key).collect();
         let has_healed = Chain::choose(&listing).gaps().count() < chain.gaps().count();
-        if has_healed || !chained.is_subset(&listed) {
+        let has_longer_retention = listing.segments.iter().any(|it| it.bounds.last <= chain.floor);
+        if has_healed || has_longer_retention || !chained.is_subset(&listed) {
             // The next request takes the shard over afresh, from what the bucket has now.
             holder.end();
             return Ok(());
@@ -198,14 +232,18 @@ impl Sweeper {
 
         self.redundant.retain(|key, _| listed.contains(key));
         let unbroken_from = chain.gaps().last().unwrap_or_default();
-        listing.segments.retain(|it| it.bounds.after >= unbroken_from && !chained.contains(&it.key()));
+        listing.segments.retain(|it| it.bounds.after >= unbroken_from || chain.has_twin_of(it));
+        listing.segments.retain(|it| !chained.contains(&it.key()));
         let mut doomed = Vec::new();
         for stray in listing.segments {
             let (key, is_superseded) = (stray.key(), chain.supersedes(&stray));
             if stray.epoch == holder.epoch && !is_superseded {
                 continue; // It was written during this sweep, or is another attempt at one of the chain.
             }
+            // Adopting any other would bring back lines that have ended.
+            let may_have_more = !chain.has_twin_of(&stray) && stray.bounds.last > storage.horizon();
             if stray.epoch != holder.epoch
+                && may_have_more
                 && !self.redundant.contains_key(&key)
                 && let Err(error) = self.adopt(stray).await
             {

@@ -11,6 +11,7 @@ use futures::{StreamExt, stream};
 use model::LogId;
 use serde::{Deserialize, Serialize};
 
+use crate::LogQuery;
 use crate::batch::encode;
 use crate::segment::Segment;
 use crate::shard::{Position, Shard, join_numbers, parse_numbers};
@@ -58,7 +59,7 @@ impl Directory {
         let mut contents = Contents::default();
         for (place, segment) in segments.iter().enumerate() {
             contents.segments.push((segment.bounds.after, segment.bounds.last));
-            for (log, function) in storage.index(*segment).await?.functions() {
+            for (log, function, _) in storage.index(*segment).await?.times() {
                 *contents.functions.entry(hash(log, function)).or_default() |= 1 << place;
             }
         }
@@ -70,27 +71,32 @@ impl Directory {
         Ok(named(storage.bucket.put_unique(move |attempt| named(attempt).key(), sealed.into()).await?))
     }
 
-    /// The ends of the segments that have no line of the function.
-    async fn segments_without(self, storage: &Storage, function: u16) -> Result<Vec<(Position, Position)>> {
+    /// The ends of the segments that have no line of the query's functions.
+    async fn segments_without(
+        self,
+        storage: &Storage,
+        query: &LogQuery,
+    ) -> Result<Vec<(Position, Position)>> {
         let sealed = storage.bucket.get(&self.key()).await?.context("it is missing")?;
         let opened = storage.seal.derive(&Self { attempt: 0, ..self }.key()).open("", &sealed)?;
         let Contents { segments, functions } = postcard::from_bytes(&opened)?;
-        let with_lines = functions.get(&function).copied().unwrap_or(0);
+        let sets = query.functions().filter_map(|(function, _)| functions.get(&hash(query.log, function)));
+        let with_lines = sets.fold(0, |all, set| all | set);
         let empty = segments.into_iter().enumerate().filter(|(place, _)| with_lines & (1 << place) == 0);
         Ok(empty.map(|(_, ends)| ends).collect())
     }
 }
 
-/// Leaves out the segments that are known to have no line of the function.
+/// Leaves out the segments that are known to have no line of the query's functions.
 pub async fn narrow(
     storage: &Storage,
     mut directories: Vec<Directory>,
     mut segments: Vec<Segment>,
-    (log, function): (LogId, &str),
+    query: &LogQuery,
 ) -> Vec<Segment> {
     let place = |position| segments.partition_point(|it| it.bounds.last <= position);
     directories.retain(|directory| place(directory.last) > place(directory.after) + 1);
-    let reads = stream::iter(directories).map(|it| it.segments_without(storage, hash(log, function)));
+    let reads = stream::iter(directories).map(|it| it.segments_without(storage, query));
     let found: Vec<_> = reads.buffered(FETCHES_AT_ONCE).collect().await;
     let empty = std::collections::HashSet::<_>::from_iter(found.into_iter().flatten().flatten());
     segments.retain(|segment| !empty.contains(&(segment.bounds.after, segment.bounds.last)));

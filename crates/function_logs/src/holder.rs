@@ -29,6 +29,7 @@ use crate::tuning::*;
 const MIGRATION_MEMORY: Duration = Duration::from_secs(600);
 /// In one segment, for logs of no known tenant.
 const MAX_UNKNOWN_NOTICES: usize = 64;
+const MIN_LEDGER_MEMORY_MS: u64 = 7 * 86_400_000;
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 pub struct Holder {
@@ -142,16 +143,22 @@ impl Holder {
     }
 }
 
+/// A group may keep lines for longer than a short retention of the cluster's, and their resends must still count once.
+fn forgotten_until(storage: &Storage) -> Position {
+    storage.horizon().min(Position::at((storage.clock)().saturating_sub(MIN_LEDGER_MEMORY_MS)))
+}
+
 /// Reads back to the last checkpoint. The result is one itself, unless a segment on the way is missing or damaged.
 async fn load_ledger(storage: &Arc<Storage>, chain: &Chain) -> Result<Ledger> {
-    let newest_first = Vec::from_iter(chain.segments.iter().rev().copied());
+    let forgotten = forgotten_until(storage);
+    let newest_first = Vec::from_iter(chain.since(forgotten).iter().rev().copied());
     let mut fetches = stream::iter(newest_first)
         .map(|it| storage.fetch(it, it.ledger_range()))
         .buffered(SEGMENTS_PER_CHECKPOINT);
     let (mut parts, mut is_whole, mut reached) = (Vec::<Ledger>::new(), true, chain.head());
     while !parts.last().is_some_and(|part| part.is_checkpoint) {
         let Some(fetched) = fetches.try_next().await? else {
-            is_whole &= reached == chain.floor;
+            is_whole &= reached <= chain.floor.max(forgotten);
             break;
         };
         is_whole &=
@@ -223,7 +230,7 @@ impl Appender {
             return Ok((self, over_quota));
         }
         if self.written.is_multiple_of(SEGMENTS_PER_CHECKPOINT) && self.ledger.is_checkpoint {
-            self.ledger.forget_until(storage.horizon());
+            self.ledger.forget_until(forgotten_until(storage));
             part = self.ledger.clone();
         }
         (self.head, self.written) = (positions.end, self.written + 1);

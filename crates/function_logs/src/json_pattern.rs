@@ -1,10 +1,13 @@
 //! CloudWatch's patterns for JSON lines: `{ $.level = "ERROR" && ($.seats[0].row > 3 || $.card NOT EXISTS) }`.
 
 use std::cmp::Ordering;
+use std::collections::BTreeMap;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
 use serde_json::Value;
+use serde_json::value::RawValue;
 
 use crate::quoted::split_quoted;
 
@@ -35,16 +38,29 @@ pub enum Step {
 }
 
 impl Step {
-    fn select<'a>(&self, parent: &'a Value) -> Vec<&'a Value> {
-        match (self, parent) {
-            (Self::Name(name), Value::Array(items)) => {
-                Vec::from_iter(name.parse().ok().and_then(|it: usize| items.get(it)))
-            }
-            (Self::Name(name), _) => Vec::from_iter(parent.get(name)),
-            (Self::Wildcard, Value::Array(items)) => items.iter().collect(),
-            (Self::Wildcard, Value::Object(members)) => members.values().collect(),
-            (Self::Wildcard, _) => Vec::new(),
+    /// A [`Value`] can't hold half of a surrogate pair, a number beyond `f64` or deep nesting, so a line is taken apart a level
+    /// at a time, and its strings are read as bytes.
+    fn select<'a>(&self, parent: &'a RawValue) -> Vec<&'a RawValue> {
+        if parent.get().starts_with('[') {
+            let items: Vec<&RawValue> = serde_json::from_str(parent.get()).unwrap_or_default();
+            let Self::Name(name) = self else { return items };
+            return Vec::from_iter(name.parse().ok().and_then(|it: usize| items.get(it).copied()));
         }
+        let members: BTreeMap<Bytes, &RawValue> = serde_json::from_str(parent.get()).unwrap_or_default();
+        match self {
+            Self::Name(name) => Vec::from_iter(members.get(name.as_bytes()).copied()),
+            Self::Wildcard => members.into_values().collect(),
+        }
+    }
+}
+
+/// `None` for an object or an array.
+fn scalar(field: &RawValue) -> Option<Value> {
+    let text = field.get();
+    match text.as_bytes().first()? {
+        b'{' | b'[' => None,
+        b'"' => Some(String::from_utf8_lossy(&serde_json::from_str::<Bytes>(text).ok()?).into()),
+        _ => (text.parse().ok()).or_else(|| Some(text.parse::<f64>().ok()?.clamp(f64::MIN, f64::MAX).into())),
     }
 }
 
@@ -59,10 +75,10 @@ impl JsonPattern {
     /// The object may follow other text, such as the time and level of a `console` record.
     pub fn matches(&self, line: &str) -> bool {
         let object = line.find('{').and_then(|start| serde_json::from_str(&line[start..]).ok());
-        object.is_some_and(|object| self.holds_for(&object))
+        object.is_some_and(|object| self.holds_for(object))
     }
 
-    fn holds_for(&self, object: &Value) -> bool {
+    fn holds_for(&self, object: &RawValue) -> bool {
         match self {
             Self::Any(parts) => parts.iter().any(|part| part.holds_for(object)),
             Self::All(parts) => parts.iter().all(|part| part.holds_for(object)),
@@ -72,7 +88,7 @@ impl JsonPattern {
                 let fields = steps.iter().fold(vec![object], select);
                 match test {
                     Test::Missing => fields.is_empty(),
-                    Test::Is(value) => fields.contains(&value),
+                    Test::Is(value) => fields.iter().any(|field| scalar(field).as_ref() == Some(value)),
                     Test::Compare(accepted, operand) => fields
                         .iter()
                         .filter_map(|field| compare(field, operand))
@@ -84,10 +100,13 @@ impl JsonPattern {
 }
 
 /// A `*` in the operand stands for any text.
-fn compare(field: &Value, operand: &str) -> Option<Ordering> {
+fn compare(field: &RawValue, operand: &str) -> Option<Ordering> {
     let as_text = |text: &str| if matches_glob(text, operand) { Ordering::Equal } else { text.cmp(operand) };
+    if operand == "*" {
+        return Some(Ordering::Equal);
+    }
+    let field = &scalar(field)?;
     match field {
-        _ if operand == "*" => Some(Ordering::Equal),
         Value::String(text) => Some(as_text(text)),
         Value::Number(number) if !operand.contains('*') => match number.as_i128().zip(operand.parse().ok()) {
             Some((exact, operand)) => Some(exact.cmp(&operand)),

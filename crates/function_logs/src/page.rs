@@ -73,12 +73,12 @@ impl LogCursor {
 }
 
 pub async fn read(holder: &Holder, query: LogQuery) -> Result<LogPage> {
-    let filter = Filter::new(query)?;
-    let (page, segments) = {
+    let (filter, page, segments) = {
         let chain = holder.chain.borrow();
-        let page = PageBuilder::new(&filter.query, chain.floor, chain.head());
+        let filter = Filter::new(query, &chain, holder.storage.horizon())?;
+        let page = PageBuilder::new(&filter.query, filter.floor, chain.head());
         let segments = candidates(&chain, &filter, page.skips_until())?;
-        (page, segments)
+        (filter, page, segments)
     };
     Ok(scan(holder, segments.clone(), filter, page).await?.finish(&segments))
 }
@@ -89,7 +89,7 @@ struct PageBuilder {
     arrived_since: Position,
     start: Position,
     end: Position,
-    /// The shard's lines have expired up to here.
+    /// The read's lines have expired up to here.
     floor: Position,
     is_backward: bool,
     limit: usize,

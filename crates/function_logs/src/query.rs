@@ -1,13 +1,14 @@
 //! Which lines a read wants.
 
-use std::collections::BTreeMap;
-
 use anyhow::Result;
 use memchr::memmem;
-use model::{LogContent, LogEntry, LogGroupTag, LogId, LogLine, LogStream, RequestId, Since, stream_name};
+use model::{LogContent, LogEntry, LogId, LogLine, MAX_CLOCK_SKEW_MS, RequestId, Since, stream_name};
 use serde::{Deserialize, Serialize};
 
 use crate::batch::{Batch, Times};
+use crate::chain::Chain;
+use crate::limits::GroupLimits;
+use crate::pruning::ERASED;
 use crate::{LogCursor, LogPattern, Position};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -35,26 +36,15 @@ pub struct LogQuery {
     pub arrived_since: Position,
     #[serde(default, with = "Since::<11>")]
     pub groups: GroupLimits,
+    /// More functions of the same log, whose lines are read with the first's.
+    #[serde(default, with = "Since::<11>")]
+    pub also: Vec<(String, GroupLimits)>,
 }
 
-/// The time of the oldest line that is wanted of each log group, in Unix milliseconds.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct GroupLimits {
-    pub tagged: BTreeMap<LogGroupTag, u64>,
-    /// For streams with any other tag.
-    pub others: u64,
-    pub untagged: u64,
-    /// For the lines that are in no stream.
-    pub notices: u64,
-}
-
-impl GroupLimits {
-    pub(crate) fn oldest_of(&self, stream: Option<LogStream>) -> u64 {
-        match stream.map(LogStream::group) {
-            Some(Some(tag)) => self.tagged.get(&tag).copied().unwrap_or(self.others),
-            Some(None) => self.untagged,
-            None => self.notices,
-        }
+impl LogQuery {
+    pub fn functions(&self) -> impl Iterator<Item = (&str, &GroupLimits)> {
+        let also = self.also.iter().map(|(function, limits)| (function.as_str(), limits));
+        std::iter::once((self.function.as_str(), &self.groups)).chain(also)
     }
 }
 
@@ -62,15 +52,30 @@ impl GroupLimits {
 pub struct Filter {
     pub query: LogQuery,
     pub times: Times,
+    /// All of the read's lines that were stored up to here have ended.
+    pub floor: Position,
+    /// What was stored up to here is past the cluster's retention.
+    past: Position,
     pattern: LogPattern,
     search: String,
 }
 
 impl Filter {
-    pub fn new(query: LogQuery) -> Result<Self> {
+    /// `horizon` is that of the cluster's retention.
+    pub fn new(query: LogQuery, chain: &Chain, horizon: Position) -> Result<Self> {
+        let kept = query.functions().filter_map(|(_, limits)| limits.notices.oldest_kept_ms);
+        let kept = kept.map(|unix_ms| Position::at(unix_ms.saturating_sub(2 * MAX_CLOCK_SKEW_MS)));
+        let (floor, past) = (chain.floor_at(kept.fold(horizon, Ord::min)), chain.floor_at(horizon));
         let times =
             Times { first_ms: query.from_ms.unwrap_or(0), last_ms: query.until_ms.unwrap_or(u64::MAX) };
-        Ok(Self { pattern: query.pattern.parse()?, search: query.search.to_lowercase(), times, query })
+        Ok(Self {
+            pattern: query.pattern.parse()?,
+            search: query.search.to_lowercase(),
+            times,
+            floor,
+            past,
+            query,
+        })
     }
 
     /// False if encoded entries certainly have no line of the wanted request.
@@ -80,8 +85,13 @@ impl Filter {
 
     /// The lines that match, each with its place in the batch.
     pub fn lines_in(&self, batch: &Batch) -> impl Iterator<Item = (u64, LogLine)> {
+        let limits = self.query.functions().find(|(function, _)| *function == batch.function);
+        let is_within_limits = move |line: &LogLine| {
+            limits
+                .is_some_and(|(_, it)| line.unix_ms >= it.of(line.stream).oldest(batch.position <= self.past))
+        };
         let is_wanted = batch.log == self.query.log
-            && batch.function == self.query.function
+            && limits.is_some()
             && (self.query.with_reports || !batch.is_reports)
             && batch.position > self.query.arrived_since
             && batch.times.overlaps(self.times)
@@ -96,11 +106,12 @@ impl Filter {
         });
         let lines = wanted
             .flat_map(|(number, entry)| ((number * LogEntry::MAX_LINES) as u64..).zip(entry.into_lines()));
-        lines.filter(|(_, line)| self.matches(line))
+        lines.filter(move |(_, line)| is_within_limits(line) && self.matches(line))
     }
 
     fn may_match(&self, entry: &LogEntry) -> bool {
-        (self.query.with_reports || matches!(entry.content, LogContent::Text { .. }))
+        *entry != ERASED
+            && (self.query.with_reports || matches!(entry.content, LogContent::Text { .. }))
             && self.query.request_id.is_none_or(|id| entry.request_id == Some(id))
     }
 
@@ -113,7 +124,6 @@ impl Filter {
 
     fn matches(&self, line: &LogLine) -> bool {
         (self.times.first_ms..=self.times.last_ms).contains(&line.unix_ms)
-            && line.unix_ms >= self.query.groups.oldest_of(line.stream)
             && (self.pattern.is_empty() || self.pattern.matches(&line.lambda_text()))
             && (self.search.is_empty() || self.is_found_in(line))
     }

@@ -57,7 +57,7 @@ fn explain(error: anyhow::Error, segment: Segment) -> anyhow::Error {
 
 /// The segments that may have lines for a read of what arrived after `since`, oldest first.
 pub fn candidates(chain: &Chain, filter: &Filter, since: Position) -> Result<Vec<Segment>, Gap> {
-    let since = since.max(filter.query.arrived_since);
+    let since = since.max(filter.query.arrived_since).max(filter.floor);
     let whole_from_ms =
         chain.gaps().last().filter(|end| *end > since).map(|end| end.unix_ms() + 2 * MAX_CLOCK_SKEW_MS);
     if let Some(whole_from_ms) = whole_from_ms.filter(|ms| filter.times.first_ms < *ms) {
@@ -78,9 +78,8 @@ pub async fn scan<C: Collector>(
     filter: Filter,
     collector: C,
 ) -> Result<C> {
-    let (directories, function) =
-        (chain.borrow().directories.clone(), (filter.query.log, &*filter.query.function));
-    let mut segments = directory::narrow(storage, directories, segments, function).boxed().await;
+    let directories = chain.borrow().directories.clone();
+    let mut segments = directory::narrow(storage, directories, segments, &filter.query).boxed().await;
     if filter.query.is_backward {
         segments.reverse();
     }
@@ -123,8 +122,14 @@ impl<C: Collector> Scan<C> {
 
     fn steps(&self, segment: Segment, index: &Index) -> Vec<Step> {
         let query = &self.filter.query;
-        let extents = index.of(query.log, &query.function).iter().filter(|extent| self.wants(extent.bounds));
-        let blocks: Vec<_> = extents.map(|extent| (extent.block.clone(), extent.bounds)).collect();
+        let extents = query.functions().flat_map(|(function, _)| index.of(query.log, function));
+        let mut extents = Vec::from_iter(extents.filter(|extent| self.wants(extent.bounds)));
+        extents.sort_by_key(|extent| extent.block.start);
+        let blocks = extents.chunk_by(|a, b| a.block == b.block).map(|of_block| {
+            let bounds = of_block.iter().map(|extent| extent.bounds);
+            (of_block[0].block.clone(), bounds.fold(of_block[0].bounds, Bounds::union))
+        });
+        let blocks = Vec::from_iter(blocks);
         let groups =
             blocks.chunk_by(|a, b| a.0.end == b.0.start).flat_map(|run| run.chunks(BLOCKS_PER_FETCH));
         let mut steps: Vec<_> = groups.map(|blocks| Step { segment, blocks: blocks.to_vec() }).collect();

@@ -1,4 +1,4 @@
-//! Deletes segments that are past their retention. Any node may, with no claim and no write first, so a full bucket empties.
+//! Deletes segments that are past every retention in their shard. Any node may, with no claim and no write first, so a full bucket empties.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -11,9 +11,9 @@ use wire::report_failure;
 
 use crate::directory::Directory;
 use crate::segment::Segment;
-use crate::shard::{Position, Shard};
+use crate::shard::{Position, Shard, join_numbers, parse_numbers};
 use crate::storage::Storage;
-use crate::tuning::{DELETION_DELAY, EXPIRY_INTERVAL, SWEEP_INTERVAL};
+use crate::tuning::{DELETION_DELAY, EXPIRY_INTERVAL, SHARDS, SWEEP_INTERVAL};
 
 /// A marker says how far segments have been deleted. Without it they would seem lost once the retention was raised.
 const MARKER_PREFIX: &str = "expired-";
@@ -35,17 +35,18 @@ pub async fn expire_forever(storage: Arc<Storage>) {
 
 /// Keeps the horizon on this node's disk too, since a full bucket takes deletions and refuses their marker.
 pub fn remember_horizon(storage: Arc<Storage>, file: PathBuf) -> impl Future<Output = ()> {
-    let saved = std::fs::read_to_string(&file).ok().and_then(|text| text.parse().ok());
-    storage
-        .past_horizon
-        .store(saved.filter(|it| Position(*it).unix_ms() <= wire::unix_ms()).unwrap_or(0), Relaxed);
+    let saved = std::fs::read_to_string(&file).ok().and_then(|text| parse_numbers::<SHARDS>(&text));
+    for (past, saved) in storage.past_horizons.iter().zip(saved.unwrap_or_default()) {
+        past.store(if Position(saved).unix_ms() <= wire::unix_ms() { saved } else { 0 }, Relaxed);
+    }
     async move {
         loop {
             tokio::time::sleep(SWEEP_INTERVAL / 2).await;
-            let horizon = storage.horizon();
-            if storage.past_horizon.fetch_max(horizon.0, Relaxed) < horizon.0 {
-                _ = tokio::fs::write(&file, horizon.to_string()).await;
+            for (past, shard) in storage.past_horizons.iter().zip(Shard::all()) {
+                past.fetch_max(storage.horizon_by(&(storage.rules)(shard)).0, Relaxed);
             }
+            let horizons = storage.past_horizons.each_ref().map(|past| past.load(Relaxed));
+            _ = tokio::fs::write(&file, join_numbers(horizons)).await;
         }
     }
 }
@@ -53,7 +54,7 @@ pub fn remember_horizon(storage: Arc<Storage>, file: PathBuf) -> impl Future<Out
 pub async fn expire(storage: &Storage, shard: Shard) -> Result<()> {
     let objects = storage.bucket.list(&shard.segments()).await?;
     let names = || objects.iter().filter_map(|object| object.location.filename());
-    let until = Position::at(storage.horizon().unix_ms().saturating_sub(GRACE_MS));
+    let until = Position::at(storage.horizon_by(&(storage.rules)(shard)).unix_ms().saturating_sub(GRACE_MS));
     let segments = names().filter_map(|name| Segment::parse(shard, name));
     let expired: Vec<_> = segments.filter(|segment| segment.bounds.last <= until).collect();
     let Some(last) = expired.iter().map(|segment| segment.bounds.last).max() else { return Ok(()) };

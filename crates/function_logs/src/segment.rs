@@ -31,6 +31,8 @@ pub struct Segment {
     /// How many merges its lines have been through.
     pub level: u64,
     pub has_migrated_batches: bool,
+    /// Whether it has only the lines that outlast the cluster's retention.
+    pub is_thinned: bool,
     pub raw_bytes: u64,
     pub index_offset: u64,
     pub ledger_offset: u64,
@@ -47,6 +49,13 @@ pub struct Bounds {
     pub times: Times,
 }
 
+impl Bounds {
+    pub fn union(self, other: Self) -> Self {
+        let (after, last) = (self.after.min(other.after), self.last.max(other.last));
+        Self { after, last, times: self.times.union(other.times) }
+    }
+}
+
 impl Segment {
     pub fn key(&self) -> String {
         let Bounds { after, last, times } = self.bounds;
@@ -57,7 +66,7 @@ impl Segment {
             times.first_ms,
             times.last_ms,
             self.level,
-            self.has_migrated_batches.into(),
+            u64::from(self.has_migrated_batches) | u64::from(self.is_thinned) << 1,
             self.raw_bytes,
             self.index_offset,
             self.ledger_offset,
@@ -75,7 +84,7 @@ impl Segment {
             first_ms,
             last_ms,
             level,
-            migrated,
+            flags,
             raw_bytes,
             index_offset,
             ledger_offset,
@@ -84,13 +93,14 @@ impl Segment {
         ] = parse_numbers(name.strip_suffix(SUFFIX)?)?;
         let bounds =
             Bounds { after: Position(after), last: Position(last), times: Times { first_ms, last_ms } };
-        let (epoch, has_migrated_batches) = (Position(epoch), migrated != 0);
+        let (epoch, has_migrated_batches, is_thinned) = (Position(epoch), flags & 1 != 0, flags & 2 != 0);
         let segment = Self {
             shard,
             bounds,
             epoch,
             level,
             has_migrated_batches,
+            is_thinned,
             raw_bytes,
             index_offset,
             ledger_offset,
@@ -135,9 +145,9 @@ impl Index {
         &self.0[first..end]
     }
 
-    /// Some come more than once.
-    pub fn functions(&self) -> impl Iterator<Item = (LogId, &str)> {
-        self.0.iter().map(|extent| (extent.log, extent.function.as_str()))
+    /// Of each function. Some come more than once.
+    pub fn times(&self) -> impl Iterator<Item = (LogId, &str, Times)> {
+        self.0.iter().map(|extent| (extent.log, extent.function.as_str(), extent.bounds.times))
     }
 
     pub fn memory_bytes(&self) -> u64 {
@@ -201,7 +211,7 @@ impl<'a> SegmentWriter<'a> {
         level: u64,
     ) -> Self {
         let bounds = Bounds { after: positions.start, last: positions.end, times: Times::NONE };
-        let (has_migrated_batches, raw_bytes, index_offset, ledger_offset, bytes, attempt) =
+        let (has_migrated_batches, is_thinned, raw_bytes, index_offset, ledger_offset, bytes, attempt) =
             Default::default();
         let segment = Segment {
             shard,
@@ -209,6 +219,7 @@ impl<'a> SegmentWriter<'a> {
             epoch,
             level,
             has_migrated_batches,
+            is_thinned,
             raw_bytes,
             index_offset,
             ledger_offset,

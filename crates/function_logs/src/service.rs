@@ -20,8 +20,10 @@ use tokio_util::task::AbortOnDropHandle;
 use wire::Limits;
 
 use crate::batch::Source;
+use crate::limits::Rules;
 use crate::messages::{FromHolder, Reply, Request, ToHolder};
 use crate::router::Router;
+use crate::rulebook::{LimitsOf, Rulebook, keep_shards_held};
 use crate::storage::{IsTenants, Storage};
 use crate::store::Store;
 use crate::tuning::{LINK_BYTES, NODE_BYTES, RETRY_INTERVAL, SHARDS, SHIPMENT_BYTES};
@@ -54,13 +56,16 @@ impl LogService {
         clock: StoreClock,
         mirror: Mirror,
         ask_owners: AskOwners,
+        limits_of: LimitsOf,
     ) -> Result<Self> {
         let clock = Box::new(move || clock.now_at_least());
+        let (rules, current_rules) = watch::channel(<[Rules; SHARDS]>::default());
         let storage = Storage::new(
             bucket,
             Seal::load(&config.credentials_dir)?,
             clock,
             tenants_logs(mirror.clone()),
+            Box::new(move |shard| current_rules.borrow()[shard.index()].clone()),
             &config.settings,
         );
         let heads_file = config.data_dir.join(HEADS_FILE);
@@ -78,6 +83,10 @@ impl LogService {
             Router::start(config, Arc::default(), move |router| links_node(router).accept(accepted))?;
         _ = storage.heads.peers.set(router.clone());
         let node = node_with(router);
+        runtime.spawn(
+            Rulebook { storage: storage.clone(), mirror: mirror.clone(), limits_of, rules }.keep_current(),
+        );
+        runtime.spawn(keep_shards_held(node.clone()));
         runtime.spawn(keep_announcing(node.clone(), mirror, LastLeases::new(&config.topology, ask_owners)));
         let (migrated, is_migrated) = watch::channel(false);
         runtime.spawn(migration::run(Servers::connect(config)?, node.clone(), migrated));

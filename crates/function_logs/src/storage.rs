@@ -17,10 +17,11 @@ use wire::report_failure;
 
 use crate::directory::Directory;
 use crate::heads::Heads;
+use crate::limits::Rules;
 use crate::retention;
 use crate::segment::{Fetched, Index, Segment};
 use crate::shard::{Position, Shard, parse_numbers};
-use crate::tuning::{FETCHED_BYTES, INDEX_CACHE_BYTES, MERGES_AT_ONCE, RETRY_INTERVAL};
+use crate::tuning::{FETCHED_BYTES, INDEX_CACHE_BYTES, MERGES_AT_ONCE, RETRY_INTERVAL, SHARDS};
 
 /// The cluster's time of day in milliseconds, which no single machine's clock decides.
 pub type Clock = Box<dyn Fn() -> u64 + Send + Sync>;
@@ -28,15 +29,18 @@ pub type Clock = Box<dyn Fn() -> u64 + Send + Sync>;
 /// Whether a log belongs to a tenant, as far as this node has heard.
 pub type IsTenants = Box<dyn Fn(LogId) -> bool + Send + Sync>;
 
+pub type RulesOf = Box<dyn Fn(Shard) -> Rules + Send + Sync>;
+
 pub struct Storage {
     pub bucket: Bucket,
     pub seal: Seal,
     pub clock: Clock,
     pub heads: Heads,
     pub is_tenants: IsTenants,
+    pub rules: RulesOf,
     pub retention: Duration,
-    /// The highest that this node has had, under any retention.
-    pub past_horizon: AtomicU64,
+    /// The highest that this node has had for each shard, under any retention.
+    pub past_horizons: [AtomicU64; SHARDS],
     pub bytes_per_day: u64,
     /// While it is set, requests are turned away at once, so that they go to a node that reaches the bucket.
     pub is_cut_off: watch::Sender<bool>,
@@ -67,6 +71,7 @@ impl Storage {
         seal: Seal,
         clock: Clock,
         is_tenants: IsTenants,
+        rules: RulesOf,
         settings: &Settings,
     ) -> Arc<Self> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
@@ -76,9 +81,10 @@ impl Storage {
             seal,
             clock,
             is_tenants,
+            rules,
             retention: Duration::from_hours(settings.log_retention_hours.into()),
             bytes_per_day: settings.log_mb_per_day.saturating_mul(1 << 20),
-            past_horizon: AtomicU64::default(),
+            past_horizons: Default::default(),
             is_cut_off: watch::Sender::new(false),
             merges: Semaphore::new(MERGES_AT_ONCE),
             adoptions: Semaphore::new(MERGES_AT_ONCE),
@@ -88,9 +94,20 @@ impl Storage {
         })
     }
 
-    /// What was stored up to here is past its retention.
+    /// What was stored up to here is past the cluster's retention.
     pub fn horizon(&self) -> Position {
         Position::at((self.clock)().saturating_sub(self.retention.as_millis() as u64))
+    }
+
+    /// The same at the time of the rules, which say what outlasts it.
+    pub fn past_retention(&self, rules: &Rules) -> Position {
+        Position::at(rules.as_of_ms.saturating_sub(self.retention.as_millis() as u64))
+    }
+
+    /// What a shard stored up to here is past every retention.
+    pub fn horizon_by(&self, rules: &Rules) -> Position {
+        let longest = Duration::from_hours(24 * u64::from(rules.longest_days));
+        Position::at(rules.as_of_ms.saturating_sub(self.retention.max(longest).as_millis() as u64))
     }
 
     /// The names of the objects directly beneath a prefix.
@@ -102,14 +119,14 @@ impl Storage {
     pub async fn list(&self, shard: Shard) -> Result<Listing> {
         let names = self.names(&shard.segments()).await?;
         let deleted = names.iter().filter_map(|name| retention::parse_marker(name)).max().unwrap_or_default();
-        let horizon = self.horizon().max(deleted);
+        let horizon = self.horizon_by(&(self.rules)(shard)).max(deleted);
         let all = names.iter().filter_map(|name| Segment::parse(shard, name));
         let (segments, expired): (Vec<_>, _) = all.partition(|segment| segment.bounds.last > horizon);
         Ok(Listing {
             segments,
             directories: names.iter().filter_map(|name| Directory::parse(shard, name)).collect(),
             horizon,
-            may_have_expired: horizon.max(Position(self.past_horizon.load(Relaxed))),
+            may_have_expired: horizon.max(Position(self.past_horizons[shard.index()].load(Relaxed))),
             expired: expired.iter().map(|it| it.bounds.last).fold(deleted, Ord::max),
         })
     }

@@ -1,6 +1,7 @@
 //! Control nodes' stores over one folder, without links.
 
 mod faults;
+mod groups;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use rand::prelude::*;
 use crate::batch::{Batch, Source, encode};
 use crate::compaction::{Sweeper, write_due_directories};
 use crate::heads::Receipt;
+use crate::limits::Rules;
 use crate::messages::{Reply, Request};
 use crate::shard::Shard;
 use crate::storage::Storage;
@@ -36,6 +38,8 @@ struct Cluster {
     skipped_ms: Arc<AtomicU64>,
     numbers: AtomicU64,
     settings: Settings,
+    /// They are always current, unless they have a time.
+    rules: tokio::sync::watch::Sender<Rules>,
 }
 
 impl Cluster {
@@ -48,6 +52,7 @@ impl Cluster {
             folder,
             skipped_ms,
             numbers: 1.into(),
+            rules: Default::default(),
             settings: Settings { log_mb_per_day: 1, ..Settings::default() },
         }
     }
@@ -59,8 +64,13 @@ impl Cluster {
     fn faulty_node(&self, faults: impl Fn(&str) -> Option<Fault> + Send + Sync + 'static) -> Store {
         let (skipped_ms, seal) = (self.skipped_ms.clone(), Seal::load(self.folder.path()).unwrap());
         let clock = Box::new(move || wire::unix_ms() + skipped_ms.load(Relaxed));
+        let (now, rules) = (clock.clone(), self.rules.subscribe());
+        let rules = Box::new(move |_| match rules.borrow().clone() {
+            rules @ Rules { as_of_ms: 0, .. } => Rules { as_of_ms: now(), ..rules },
+            rules => rules,
+        });
         let bucket = Bucket::folder(self.folder.path()).unwrap().with_faults(faults);
-        Store::new(Storage::new(bucket, seal, clock, Box::new(|log| log <= NEIGHBOUR), &self.settings))
+        Store::new(Storage::new(bucket, seal, clock, Box::new(|log| log <= NEIGHBOUR), rules, &self.settings))
     }
 
     fn skip(&self, ms: u64) {

@@ -44,6 +44,12 @@ pub const SWEEP_INTERVAL: Duration = Duration::from_secs(30);
 /// The same while a segment is missing, since a sweep also notices its return.
 pub const GAP_SWEEP_INTERVAL: Duration = Duration::from_secs(3);
 pub const EXPIRY_INTERVAL: Duration = Duration::from_secs(600);
+/// A change to a log group is acted on within about twice this.
+pub const RULES_INTERVAL: Duration = Duration::from_millis(if cfg!(test) { 20 } else { 3000 });
+/// Lines that a group's retention has ended are erased this often.
+pub const PRUNING_PERIOD_MS: u64 = 12 * 3_600_000;
+/// After etcd has been replaced, lines are kept for this long in case a backup says that they must be.
+pub const RESTORE_WITHIN_MS: u64 = 3 * 86_400_000;
 pub const REMEMBERED_TAKEOVERS: usize = 16;
 /// A node with an empty disk waits so long for anyone who knows where a used shard ends. Perhaps nobody does.
 pub const FIRST_HEAD_TIMEOUT: Duration = Duration::from_secs(10);

@@ -68,12 +68,20 @@ pub struct LogGroup {
     pub hidden_before_unix_ms: u64,
     /// It is kept for as long as it hides lines.
     pub is_deleted: bool,
+    /// A retention, longer than the cluster's, that was removed. Whoever does that wants lines to last, so it still holds.
+    #[serde(default, with = "Since::<11>")]
+    pub removed_retention_days: Option<u32>,
 }
 
 impl LogGroup {
+    /// `None` stands for the cluster's retention.
+    pub fn kept_days(&self) -> Option<u32> {
+        self.retention_days.or(self.removed_retention_days)
+    }
+
     pub fn oldest_readable(&self, now_unix_ms: u64) -> u64 {
         let retained =
-            self.retention_days.map_or(0, |days| now_unix_ms.saturating_sub(u64::from(days) * 86_400_000));
+            self.kept_days().map_or(0, |days| now_unix_ms.saturating_sub(u64::from(days) * 86_400_000));
         retained.max(self.hidden_before_unix_ms)
     }
 }

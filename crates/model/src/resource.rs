@@ -63,7 +63,17 @@ impl Account {
 
     /// All of one kind, in the order of their names.
     pub fn resources<'a, T: ResourceKind + 'a>(&'a self) -> impl Iterator<Item = (&'a str, &'a T)> {
-        let from_first = self.resources.range(key::<T>("")..);
+        self.resources_beginning(String::new())
+    }
+
+    /// The same, of those whose names have this prefix.
+    pub fn resources_beginning<'a, T: ResourceKind + 'a>(
+        &'a self,
+        prefix: String,
+    ) -> impl Iterator<Item = (&'a str, &'a T)> {
+        let first = key::<T>(&prefix);
+        let from_first =
+            self.resources.range(first.clone()..).take_while(move |(key, _)| key.starts_with(&first));
         from_first.map_while(|(key, resource)| Some((key.strip_prefix(T::PREFIX)?, T::of(resource)?)))
     }
 

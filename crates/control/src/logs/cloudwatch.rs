@@ -3,11 +3,11 @@
 use axum::Json;
 use axum::response::{IntoResponse, Response};
 use function_logs::{LogQuery, LogStreamSpan, StoredLine};
-use model::{LogLine, stream_name};
+use model::{LogLine, is_stream_name, stream_name};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::{cursor, groups, membership, pattern, read_page, read_streams};
+use super::{cursor, groups, pattern, query_of, read_page, read_streams};
 use crate::caller::Caller;
 use crate::error::{Error, Result};
 use crate::request::{in_range, parse};
@@ -38,13 +38,15 @@ struct Request {
     log_group_name: String,
     log_group_name_prefix: String,
     log_group_name_pattern: String,
+    log_group_identifiers: Vec<String>,
+    log_group_class: Option<String>,
     log_stream_name: Option<String>,
     log_stream_names: Vec<String>,
     log_stream_name_prefix: Option<String>,
     start_time: Option<u64>,
     end_time: Option<u64>,
     filter_pattern: String,
-    start_from_head: bool,
+    start_from_head: Option<bool>,
     order_by: String,
     descending: bool,
     limit: Option<usize>,
@@ -52,27 +54,39 @@ struct Request {
 }
 
 impl Request {
-    async fn query(&self, caller: &Caller) -> Result<LogQuery> {
-        let account = caller.recent_account(|subject| caller.is(subject)).await?;
-        let function = membership::function_of(&account, &self.log_group_name)?;
+    /// `None` if no function has written to the group.
+    async fn query(&self, caller: &Caller) -> Result<Option<LogQuery>> {
+        let whole_group = query_of(caller, &self.log_group_name).await?;
         in_range("logStreamNames", self.log_stream_names.len(), 0..=MAX_NAMED_STREAMS)?;
-        let streams =
-            self.log_stream_names.iter().chain(&self.log_stream_name).chain(&self.log_stream_name_prefix);
-        let mut streams: Vec<_> = streams.cloned().collect();
+        let names = || self.log_stream_names.iter().chain(&self.log_stream_name);
         // A request's ID may stand in for a stream's name.
-        let request_id = if let [only] = &streams[..] { only.parse().ok() } else { None };
+        let request_id = match Vec::from_iter(names().chain(&self.log_stream_name_prefix))[..] {
+            [only] => only.parse().ok(),
+            _ => None,
+        };
+        // A whole name is a prefix of no other, and no name has a colon.
+        let exactly = |name: &String| if is_stream_name(name) { name.clone() } else { format!("{name}:") };
+        let mut streams = Vec::from_iter(names().map(exactly).chain(self.log_stream_name_prefix.clone()));
         streams.retain(|_| request_id.is_none());
-        Ok(LogQuery {
-            function: function.into(),
+        let pattern = pattern(&self.filter_pattern)?;
+        Ok(whole_group.map(|whole_group| LogQuery {
             from_ms: self.start_time,
             until_ms: self.end_time,
             request_id,
             streams,
-            pattern: pattern(&self.filter_pattern)?,
-            with_reports: true,
+            pattern,
             limit: self.limit,
-            ..LogQuery::default()
-        })
+            ..whole_group
+        }))
+    }
+
+    /// A token's direction overrides `startFromHead`.
+    fn set_direction(&self, query: &mut LogQuery, from_head_by_default: bool) -> Result<()> {
+        let (token, from_head) =
+            (self.next_token.as_deref(), self.start_from_head.unwrap_or(from_head_by_default));
+        query.is_backward = token.map_or(!from_head, |token| token.starts_with("b/"));
+        query.cursor = token.map(|token| cursor(token.trim_start_matches(['b', 'f', '/']))).transpose()?;
+        Ok(())
     }
 
     /// One page of a sorted list. The token is the sort key of the last item, so it survives changes to the list.
@@ -94,10 +108,13 @@ impl Request {
 }
 
 async fn filter_events(caller: &Caller, request: Request) -> Result<Value> {
-    let cursor = request.next_token.as_deref().map(cursor).transpose()?;
-    let page =
-        read_page(caller, Some(&request.log_group_name), LogQuery { cursor, ..request.query(caller).await? })
-            .await?;
+    let Some(mut query) = request.query(caller).await? else { return Ok(json!({ "events": [] })) };
+    request.set_direction(&mut query, true)?;
+    let direction = if query.is_backward { "b/" } else { "" };
+    let mut page = read_page(caller, Some(&request.log_group_name), query).await?;
+    if !direction.is_empty() {
+        page.lines.reverse();
+    }
     let describe = |StoredLine { id, line }| {
         let mut event = describe_event(&line);
         event["eventId"] = Value::String(id);
@@ -113,15 +130,14 @@ async fn filter_events(caller: &Caller, request: Request) -> Result<Value> {
 
 /// Both tokens are always given. A client knows that it has reached an end when it gets its own token back.
 async fn get_events(caller: &Caller, request: Request) -> Result<Value> {
-    if request.log_stream_name.is_none() {
-        return Err(Error::malformed("logStreamName", "not be null"));
-    }
-    let mut query = request.query(caller).await?;
+    let name =
+        request.log_stream_name.as_ref().ok_or_else(|| Error::malformed("logStreamName", "not be null"))?;
+    let query =
+        request.query(caller).await?.filter(|query| query.request_id.is_some() || is_stream_name(name));
+    let mut query = query.ok_or_else(|| Error::not_found("The specified log stream does not exist."))?;
     // Unlike FilterLogEvents, this call leaves out the end of its range.
     query.until_ms = query.until_ms.map(|end| end.saturating_sub(1));
-    let token = request.next_token.as_deref();
-    query.is_backward = token.map_or(!request.start_from_head, |token| token.starts_with("b/"));
-    query.cursor = token.map(|token| cursor(token.trim_start_matches(['b', 'f', '/']))).transpose()?;
+    request.set_direction(&mut query, false)?;
     let page = read_page(caller, Some(&request.log_group_name), query).await?;
     Ok(json!({
         "events": page.lines.iter().map(|stored| describe_event(&stored.line)).collect::<Vec<_>>(),
@@ -135,16 +151,26 @@ fn describe_event(line: &LogLine) -> Value {
 }
 
 async fn describe_groups(caller: &Caller, request: Request) -> Result<Value> {
+    in_range("logGroupIdentifiers", request.log_group_identifiers.len(), 0..=MAX_LISTED)?;
     let account = caller.account().await?;
     let is_wanted = |name: &String| {
-        name.starts_with(&request.log_group_name_prefix) && name.contains(&request.log_group_name_pattern)
+        let named = &request.log_group_identifiers;
+        (named.is_empty() || named.iter().any(|it| groups::name_in(it) == name))
+            && name.starts_with(&request.log_group_name_prefix)
+            && name.contains(&request.log_group_name_pattern)
     };
     let describe = |name: String| (name.clone(), groups::describe(caller, &account, &name));
-    request.page("logGroups", groups::names(&account).into_iter().filter(is_wanted).map(describe))
+    let has_class = |(_, group): &(_, Value)| {
+        request.log_group_class.as_ref().is_none_or(|it| group["logGroupClass"] == *it)
+    };
+    request.page(
+        "logGroups",
+        groups::names(&account).into_iter().filter(is_wanted).map(describe).filter(has_class),
+    )
 }
 
 async fn describe_streams(caller: &Caller, request: Request) -> Result<Value> {
-    let query = request.query(caller).await?;
+    let Some(query) = request.query(caller).await? else { return Ok(json!({ "logStreams": [] })) };
     let group = groups::arn(caller, &request.log_group_name);
     let with_key = |span: LogStreamSpan| match (request.order_by.as_str(), stream_name(span.stream)) {
         ("LastEventTime", name) => (format!("{:020}/{name}", span.last_ms), span),

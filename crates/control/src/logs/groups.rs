@@ -1,16 +1,17 @@
 //! CloudWatch Logs' groups. Lines are stored by function, so a group is only a name for [some of a function's
-//! lines](super::membership), and a limit on how far back they can be read.
+//! lines](super::membership), and a limit on how long they are kept.
 
 use std::collections::BTreeSet;
 
 use axum::http::StatusCode;
-use model::{Account, LogGroup, Tags};
+use function_logs::LogQuery;
+use model::{Account, LogGroup, LogGroupTag, Tags};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use wire::unix_ms;
 
-pub use super::membership::keep_hidden;
-use super::membership::{groups_of, writers};
+use super::membership::{groups_of, is_needed, writers};
+pub use super::membership::{keep_hidden, stored_limits};
 use crate::access;
 use crate::caller::Caller;
 use crate::error::{Error, Result, within_quota};
@@ -41,11 +42,13 @@ pub async fn serve(caller: &Caller, operation: &str, body: &[u8]) -> Result<Valu
     let name = name_in(&request.log_group_name);
     let tags =
         || Option::<Tags>::deserialize(&request.tags).map(Option::unwrap_or_default).map_err(Error::invalid);
+    let (now, hours) = (caller.control.store_clock.now_at_least(), caller.control.log_retention_hours);
     let edit = async |edit: &(dyn Fn(&mut LogGroup) -> Result<()> + Sync)| {
+        let has_lines = is_left_behind(caller, name).await?;
         let edit = |account: &mut Account| {
-            let mut group = find(account, name)?;
+            let mut group = find(account, name, has_lines)?;
             // A longer retention must not bring lines back.
-            group.hidden_before_unix_ms = group.oldest_readable(unix_ms());
+            group.hidden_before_unix_ms = group.oldest_readable(now);
             edit(&mut group)?;
             save(caller, account, name, group)
         };
@@ -65,16 +68,33 @@ pub async fn serve(caller: &Caller, operation: &str, body: &[u8]) -> Result<Valu
             Err(Error::malformed("retentionInDays", format!("be one of {RETENTION_DAYS:?}")))
         }
         "PutRetentionPolicy" => {
-            edit(&|group| Ok(_ = group.retention_days.insert(request.retention_in_days))).await
+            let put = |group: &mut LogGroup| {
+                if group.kept_days().is_none() {
+                    let ended = now.saturating_sub(u64::from(hours) * HOUR_MS);
+                    group.hidden_before_unix_ms = group.hidden_before_unix_ms.max(ended);
+                }
+                (group.retention_days, group.removed_retention_days) =
+                    (Some(request.retention_in_days), None);
+                Ok(())
+            };
+            edit(&put).await
         }
-        "DeleteRetentionPolicy" => edit(&|group| Ok(_ = group.retention_days.take())).await,
+        "DeleteRetentionPolicy" => {
+            let still_holds = |days: &u32| days * 24 > hours && wire::cluster_version() >= LogGroupTag::SINCE;
+            let remove = |group: &mut LogGroup| {
+                group.removed_retention_days = group.kept_days().filter(still_holds);
+                Ok(_ = group.retention_days.take())
+            };
+            edit(&remove).await
+        }
         "TagResource" | "TagLogGroup" => edit(&|group| model::add_tags(&mut group.tags, tags()?)).await,
         "UntagResource" | "UntagLogGroup" => {
             let keys = Vec::<String>::deserialize(&request.tags).map_err(Error::invalid)?;
             edit(&|group| Ok(_ = group.tags.extract_if(.., |key, _| keys.contains(key)).count())).await
         }
         "ListTagsForResource" | "ListTagsLogGroup" => {
-            Ok(json!({ "tags": find(&*caller.account().await?, name)?.tags }))
+            let has_lines = is_left_behind(caller, name).await?;
+            Ok(json!({ "tags": find(&*caller.account().await?, name, has_lines)?.tags }))
         }
         _ => Err(Error::unsupported(format!("CloudWatch Logs' {operation}"))),
     }
@@ -87,7 +107,7 @@ fn create(caller: &Caller, account: &mut Account, request: &Request, tags: &Tags
     if !request.kms_key_id.is_empty() || request.deletion_protection_enabled {
         return Err(Error::unsupported("a log group's kmsKeyId or deletionProtectionEnabled"));
     }
-    if account.resource::<LogGroup>(name).is_some_and(|group| !group.is_deleted) {
+    if is_created(account, name) {
         let message = "The specified log group already exists";
         return Err(Error::new(StatusCode::CONFLICT, "ResourceAlreadyExistsException", message));
     }
@@ -114,10 +134,27 @@ fn new_group(account: &Account, name: &str) -> LogGroup {
     LogGroup { created_unix_ms: unix_ms(), hidden_before_unix_ms, ..LogGroup::default() }
 }
 
-fn find(account: &Account, name: &str) -> Result<LogGroup> {
+pub(super) fn is_created(account: &Account, name: &str) -> bool {
+    account.resource::<LogGroup>(name).is_some_and(|group| !group.is_deleted)
+}
+
+/// Whether the group exists only by the lines that functions have left in it.
+async fn is_left_behind(caller: &Caller, name: &str) -> Result<bool> {
+    if find(&*caller.account().await?, name, false).is_ok() {
+        return Ok(false);
+    }
+    let look = async {
+        let Some(query) = super::query_of(caller, name).await? else { return Ok(false) };
+        let any_line = LogQuery { limit: Some(1), ..query };
+        super::read_page(caller, Some(name), any_line).await.map(|page| !page.lines.is_empty())
+    };
+    look.await.or_else(|error| if error.status == StatusCode::NOT_FOUND { Ok(false) } else { Err(error) })
+}
+
+fn find(account: &Account, name: &str, has_lines: bool) -> Result<LogGroup> {
     match account.resource::<LogGroup>(name) {
         Some(group) if !group.is_deleted => Ok(group.clone()),
-        _ if writers(account, name).next().is_some() => Ok(new_group(account, name)),
+        _ if has_lines || writers(account, name).next().is_some() => Ok(new_group(account, name)),
         _ => Err(Error::not_found("The specified log group does not exist.")),
     }
 }
@@ -127,8 +164,9 @@ pub(super) fn save(caller: &Caller, account: &mut Account, name: &str, group: Lo
     let is_new = account.resource::<LogGroup>(name).is_none_or(|old| old.is_deleted) && !group.is_deleted;
     account.put_resource(name, group);
     let oldest_kept = unix_ms().saturating_sub(u64::from(caller.control.log_retention_hours) * HOUR_MS);
-    let is_spent =
-        |(_, group): &(_, &LogGroup)| group.is_deleted && group.hidden_before_unix_ms < oldest_kept;
+    let is_spent = |(name, group): &(&str, &LogGroup)| {
+        group.is_deleted && group.hidden_before_unix_ms < oldest_kept && !is_needed(account, name, group)
+    };
     let spent = account.resources().filter(is_spent).map(|(name, _)| name.to_owned());
     for name in Vec::from_iter(spent.take(FORGOTTEN_PER_CHANGE)) {
         account.remove_resource::<LogGroup>(&name);

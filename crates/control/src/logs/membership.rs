@@ -1,81 +1,138 @@
 //! Which of a function's lines belong to which log group.
 //!
-//! Each stream carries the tag of the group that its version named. Streams of releases up to 0.3 have none, and belong to the
-//! earliest group that the function is known to have had.
+//! Each stream carries the tag of the group that its version named. Streams of releases up to 0.3 have none, and belong to their
+//! published version's group, or else to the earliest group that the function is known to have had.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use function_logs::{GroupLimits, LogQuery};
-use model::{Account, Function, LogGroup, LogGroupTag, ProtocolVersion};
+use function_logs::{GroupLimits, Limit, LogQuery, TenantLimits};
+use model::{Account, Function, LogGroup, LogGroupTag};
 use wire::unix_ms;
 
-use super::groups::{GROUP_PREFIX, name_in, save};
+use super::groups::{GROUP_PREFIX, is_created, name_in, save};
 use crate::caller::Caller;
 use crate::error::{Error, Result};
 
-/// From this cluster version on, every worker tags its streams and every control node reads the tags.
-const TAGS_SINCE: ProtocolVersion = ProtocolVersion(11);
 /// Begins the name of a deleted group that is only a record. No real group's name has a colon.
 ///
 /// - `former:FUNCTION:GROUP` says when the function first and last left the group.
 /// - `former:FUNCTION` hides untagged lines that were hidden when the function left some group.
 const FORMER: &str = "former:";
 
-/// The function whose lines a group has. Those of a deleted function can still be read as `/aws/lambda/NAME`.
-pub fn function_of<'a>(account: &'a Account, identifier: &'a str) -> Result<&'a str> {
+/// The functions whose lines a group has, the present writer first. Those of a deleted function can still be
+/// read as `/aws/lambda/NAME`.
+pub fn functions_of<'a>(account: &'a Account, identifier: &'a str) -> Result<Vec<&'a str>> {
     let name = name_in(identifier);
-    let (mut writers, own) = (Vec::from_iter(writers(account, name)), name.strip_prefix(GROUP_PREFIX));
-    if writers.is_empty() {
-        writers.extend(departures(account).filter(|it| it.group == name).map(|it| it.function));
+    let (mut functions, own) = (Vec::from_iter(writers(account, name)), name.strip_prefix(GROUP_PREFIX));
+    if let Some(own) = own.filter(|own| account.functions.contains_key(*own)) {
+        functions = vec![own];
+    } else if functions.len() > 1 {
+        return Err(Error::unsupported(
+            "reading a group that functions share. Read each one's /aws/lambda/NAME",
+        ));
     }
-    match (own, &writers[..]) {
-        (Some(own), _) if account.functions.contains_key(own) => Ok(own),
-        (_, [only]) => Ok(only),
-        (Some(own), []) => Ok(own),
-        (None, []) => Err(Error::not_found("No function writes to that log group")),
-        _ => {
-            Err(Error::unsupported("reading a group that functions share. Read each one's /aws/lambda/NAME"))
-        }
+    let former = departures(account, "").filter(|it| it.group == name).map(|it| it.function);
+    let former = BTreeSet::from_iter(former.chain(own.filter(|own| model::is_name(own, 64))));
+    let present = functions.first().copied();
+    functions.extend(former.into_iter().filter(|function| Some(*function) != present));
+    if functions.is_empty() && !is_created(account, name) {
+        functions.push(own.ok_or_else(|| Error::not_found("No function writes to that log group"))?);
     }
+    Ok(functions)
 }
 
 /// Leaves out the lines that their groups' deletion or retention hides. With a `group`, also those that another group shows.
 pub fn restrict(query: &mut LogQuery, account: &Account, group: Option<&str>) {
-    let (function, now) = (query.function.as_str(), unix_ms());
-    if wire::cluster_version() < TAGS_SINCE {
-        let oldest = oldest_untagged(account, function, &present_group(account, function));
+    if wire::cluster_version() < LogGroupTag::SINCE {
+        let oldest = oldest_untagged(account, &query.function, &present_group(account, &query.function));
         query.from_ms = query.from_ms.max(Some(oldest).filter(|oldest| *oldest > 0));
+        query.also.clear();
         return;
     }
     let group = group.map(name_in);
-    let is_own = group.is_some_and(|group| group == own_group(function));
+    query.groups = readable_limits(account, &query.function, group);
+    for (function, limits) in &mut query.also {
+        *limits = readable_limits(account, function, group);
+    }
+}
+
+fn readable_limits(account: &Account, function: &str, group: Option<&str>) -> GroupLimits {
+    let (is_own, now) = (group.is_some_and(|group| group == own_group(function)), unix_ms());
     // A function's own group also shows those of its lines that can't be read by their group's name.
     let is_wanted = |name: &str| {
         group.is_none_or(|group| group == name)
             || is_own
                 && !(account.functions.contains_key(function)
-                    && function_of(account, name).is_ok_and(|it| it == function))
+                    && functions_of(account, name).is_ok_and(|it| it.contains(&function)))
     };
-    let limit = |name: &str| if is_wanted(name) { oldest_readable(account, name) } else { u64::MAX };
+    let mut limits = limits_of(account, function, now, is_wanted);
+    if group.is_none() || is_own {
+        limits.tagged = all_limits(account, now).chain(limits.tagged).collect();
+    } else {
+        limits.others = Limit::NOTHING;
+    }
+    limits
+}
 
-    let left = Vec::from_iter(departures(account).filter(|it| it.function == function));
+/// A line that is outside these can't be read in any way, and is erased.
+pub fn stored_limits(account: &Account, unix_ms: u64) -> Option<TenantLimits> {
+    let groups = || account.resources::<LogGroup>();
+    groups().find(|(_, group)| limit_of(group, unix_ms) != Limit::default())?;
+    let named = groups().filter_map(|(name, _)| {
+        name.strip_prefix(GROUP_PREFIX).or_else(|| name.strip_prefix(FORMER)?.split(':').next())
+    });
+    let functions = BTreeSet::from_iter(account.functions.values().map(|it| it.name.as_str()).chain(named));
+    let with_limits = |function: &str| (function.to_owned(), limits_of(account, function, unix_ms, |_| true));
+    Some(TenantLimits {
+        longest_days: groups().filter_map(|(_, group)| group.kept_days()).max().unwrap_or(0),
+        tagged: all_limits(account, unix_ms).collect(),
+        functions: functions.into_iter().map(with_limits).collect(),
+    })
+}
+
+/// For the groups that a function is known to have had.
+fn limits_of(account: &Account, function: &str, now: u64, is_wanted: impl Fn(&str) -> bool) -> GroupLimits {
+    let limit = |name: &str| match is_wanted(name) {
+        true => account.resource(name).map(|group| limit_of(group, now)).unwrap_or_default(),
+        false => Limit::NOTHING,
+    };
+    let left = Vec::from_iter(departures(account, &format!("{function}:")));
     let mut names = account.functions.get(function).map(|it| groups_of(it)).unwrap_or_default();
     names.extend(left.iter().map(|it| it.group.to_owned()));
     let first = left.iter().min_by_key(|it| it.first_unix_ms);
     let first = first.map_or_else(|| present_group(account, function), |it| it.group.to_owned());
-    let untagged = limit(&first).max(oldest_untagged(account, function, &first));
+    let hidden_before = oldest_readable(account, &format!("{FORMER}{function}"));
+    let untagged = limit(&first).not_before(hidden_before);
+    let published = account.functions.get(function).into_iter().flat_map(|it| it.published.values());
+    let elsewhere = published.map(|it| (it.number, it.log_group())).filter(|(_, group)| *group != first);
+    let untagged_versions =
+        elsewhere.map(|(number, group)| (number, limit(&group).not_before(hidden_before))).collect();
+    // A function that is deleted leaves no record of its own group.
+    names.extend(Some(own_group(function)).filter(|own| account.resource::<LogGroup>(own).is_some()));
     names.insert(first);
 
-    let (mut tagged, shows_others) = (BTreeMap::new(), group.is_none() || is_own);
-    if shows_others {
-        let all = account.resources::<LogGroup>().filter(|(name, _)| !name.starts_with(FORMER));
-        tagged.extend(
-            all.map(|(name, it)| (LogGroupTag::of(name), it.oldest_readable(now))).filter(|it| it.1 > 0),
-        );
-    }
-    tagged.extend(names.iter().map(|name| (LogGroupTag::of(name), limit(name))));
-    let notices = names.iter().map(|name| tagged[&LogGroupTag::of(name)]).min().unwrap_or(0);
-    query.groups = GroupLimits { tagged, others: if shows_others { 0 } else { u64::MAX }, untagged, notices };
+    let tagged = BTreeMap::from_iter(names.iter().map(|name| (LogGroupTag::of(name), limit(name))));
+    let notices = tagged.values().copied().fold(Limit::NOTHING, Limit::union);
+    GroupLimits { tagged, others: Limit::default(), untagged_versions, untagged, notices }
+}
+
+fn all_limits(account: &Account, now: u64) -> impl Iterator<Item = (LogGroupTag, Limit)> {
+    let groups = account.resources::<LogGroup>().filter(|(name, _)| !name.starts_with(FORMER));
+    groups
+        .map(move |(name, it)| (LogGroupTag::of(name), limit_of(it, now)))
+        .filter(|it| it.1 != Limit::default())
+}
+
+fn limit_of(group: &LogGroup, now: u64) -> Limit {
+    let oldest_ms = group.oldest_readable(now);
+    Limit { oldest_ms, oldest_kept_ms: group.kept_days().and(Some(oldest_ms)) }
+}
+
+/// Whether this is the record of a departure from a group whose own retention still keeps the function's lines.
+pub fn is_needed(account: &Account, name: &str, record: &LogGroup) -> bool {
+    let group = Departure::of((name, record)).and_then(|it| account.resource(it.group));
+    let kept = group.and_then(|group| limit_of(group, unix_ms()).oldest_kept_ms);
+    kept.is_some_and(|oldest| oldest <= record.hidden_before_unix_ms)
 }
 
 /// Call this before a function is created, changed or deleted, with the group that it will have.
@@ -96,7 +153,7 @@ pub fn keep_hidden(
         return Ok(());
     }
     let hidden = oldest_untagged(account, function, &present);
-    if account.functions.contains_key(function) && wire::cluster_version() >= TAGS_SINCE {
+    if account.functions.contains_key(function) && wire::cluster_version() >= LogGroupTag::SINCE {
         let name = format!("{FORMER}{function}:{present}");
         let first = account.resource::<LogGroup>(&name).map_or(now, |it| it.created_unix_ms);
         save(caller, account, &name, record(first, now))?;
@@ -131,11 +188,16 @@ struct Departure<'a> {
     first_unix_ms: u64,
 }
 
-fn departures(account: &Account) -> impl Iterator<Item = Departure<'_>> {
-    account.resources::<LogGroup>().filter_map(|(name, record)| {
+impl<'a> Departure<'a> {
+    fn of((name, record): (&'a str, &LogGroup)) -> Option<Self> {
         let (function, group) = name.strip_prefix(FORMER)?.split_once(':')?;
-        Some(Departure { function, group, first_unix_ms: record.created_unix_ms })
-    })
+        Some(Self { function, group, first_unix_ms: record.created_unix_ms })
+    }
+}
+
+/// Those whose `FUNCTION:GROUP` begins with `prefix`.
+fn departures<'a>(account: &'a Account, prefix: &str) -> impl Iterator<Item = Departure<'a>> + use<'a> {
+    account.resources_beginning(format!("{FORMER}{prefix}")).filter_map(Departure::of)
 }
 
 fn own_group(function: &str) -> String {

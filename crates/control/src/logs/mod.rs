@@ -96,14 +96,27 @@ fn cursor<T: FromStr>(token: &str) -> Result<T> {
     token.parse().map_err(|_| Error::invalid("The token for the next page is not valid"))
 }
 
+/// For all of a group's lines that the key may see. `None` if no function has written to it.
+async fn query_of(caller: &Caller, group: &str) -> Result<Option<LogQuery>> {
+    let account = caller.recent_account(|subject| caller.is(subject)).await?;
+    let functions = membership::functions_of(&account, group)?;
+    let mut covered = functions.iter().filter(|function| crate::access::covers(function));
+    Ok(covered.next().or(functions.first()).map(|first| LogQuery {
+        function: first.to_string(),
+        also: covered.map(|function| (function.to_string(), Default::default())).collect(),
+        with_reports: true,
+        ..LogQuery::default()
+    }))
+}
+
 async fn read_page(caller: &Caller, group: Option<&str>, query: LogQuery) -> Result<LogPage> {
     let query = in_own_log(caller, group, query).await?;
-    read(caller, &query, caller.control.logs.read(query.clone()), |page| page.lines.is_empty()).await
+    read(caller, group, &query, caller.control.logs.read(query.clone()), |page| page.lines.is_empty()).await
 }
 
 async fn read_streams(caller: &Caller, group: &str, query: LogQuery) -> Result<Vec<LogStreamSpan>> {
     let query = in_own_log(caller, Some(group), query).await?;
-    read(caller, &query, caller.control.logs.streams(query.clone()), Vec::is_empty).await
+    read(caller, Some(group), &query, caller.control.logs.streams(query.clone()), Vec::is_empty).await
 }
 
 async fn in_own_log(caller: &Caller, group: Option<&str>, mut query: LogQuery) -> Result<LogQuery> {
@@ -118,6 +131,7 @@ async fn in_own_log(caller: &Caller, group: Option<&str>, mut query: LogQuery) -
 /// Runs a scan, when no other of this tenant's is running.
 async fn read<T>(
     caller: &Caller,
+    group: Option<&str>,
     query: &LogQuery,
     scan: impl Future<Output = anyhow::Result<T>>,
     is_empty: fn(&T) -> bool,
@@ -126,9 +140,18 @@ async fn read<T>(
     caller.check_key().await?;
     let found = scan.await.map_err(|cause| Error::unavailable(cause.to_string()))?;
     // No lines and no function is most likely a misspelt name.
-    if is_empty(&found) && query.cursor.is_none() && !exists(caller, &query.function).await? {
+    if is_empty(&found) && query.cursor.is_none() && !exists(caller, group, &query.function).await? {
         let (log, function) = (query.log, query.function.clone());
-        let any_line = LogQuery { log, function, with_reports: true, limit: Some(1), ..LogQuery::default() };
+        let (groups, also) = (query.groups.clone(), query.also.clone());
+        let any_line = LogQuery {
+            log,
+            function,
+            groups,
+            also,
+            with_reports: true,
+            limit: Some(1),
+            ..LogQuery::default()
+        };
         if caller.control.logs.read(any_line).await.is_ok_and(|page| page.lines.is_empty()) {
             return Err(Error::not_found(format!("Function not found: {}", query.function)));
         }
@@ -137,8 +160,11 @@ async fn read<T>(
 }
 
 /// Asks etcd only before it says no, so that logs can be read while etcd is down.
-async fn exists(caller: &Caller, function: &str) -> Result<bool> {
-    let has_it = |account: &Account| account.functions.contains_key(function);
+async fn exists(caller: &Caller, group: Option<&str>, function: &str) -> Result<bool> {
+    let has_it = |account: &Account| {
+        account.functions.contains_key(function)
+            || group.is_some_and(|it| groups::is_created(account, groups::name_in(it)))
+    };
     let is_known = caller.account_in(&caller.control.mirror.catalog()).is_ok_and(|account| has_it(account));
     Ok(is_known || has_it(&*caller.account().await?))
 }

@@ -92,7 +92,7 @@ async fn an_expiry_whose_marker_was_refused_is_no_loss_under_a_longer_retention(
 
     cluster.settings.log_retention_hours *= 2;
     let restarted = cluster.node();
-    restarted.storage.past_horizon.store(full.storage.horizon().0, Relaxed);
+    restarted.storage.past_horizons[Shard::of(LOG).index()].store(full.storage.horizon().0, Relaxed);
 
     assert_eq!(read(&restarted, all()).await, ["new"]);
 }

@@ -135,7 +135,11 @@ impl LogStream {
         }
     }
 
-    /// `None` for a stream of a release up to 0.3.
+    pub fn version(self) -> VersionNumber {
+        self.version
+    }
+
+    /// `None` for a stream that a node of a release up to 0.3 had a part in starting.
     pub fn group(self) -> Option<LogGroupTag> {
         LogGroupTag::in_stream_id(self.id)
     }
@@ -151,6 +155,12 @@ impl fmt::Display for LogStream {
 /// Notices about a log belong to no sandbox, but CloudWatch's clients expect every line to be in a stream.
 pub fn stream_name(stream: Option<LogStream>) -> String {
     stream.map_or("lanternfish".into(), |stream| stream.to_string())
+}
+
+/// Whether it has the form of a whole name.
+pub fn is_stream_name(name: &str) -> bool {
+    name == stream_name(None)
+        || name.split_once(']').is_some_and(|(_, id)| id.len() == uuid::fmt::Simple::LENGTH)
 }
 
 /// Lambda's `LoggingConfig` with the format `JSON`. Only that format has minimum levels.

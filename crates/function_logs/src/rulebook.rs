@@ -1,0 +1,119 @@
+//! Works out each shard's [`Rules`] from the catalog, whenever etcd shows that this node's copy is current.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use catalog::Mirror;
+use model::{Account, Catalog, LogGroupTag, LogId, Revision};
+use ring::digest::{SHA256, digest};
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+use crate::LogQuery;
+use crate::limits::{Rules, TenantLimits};
+use crate::messages::Request;
+use crate::service::Node;
+use crate::shard::{Shard, join_numbers, parse_numbers};
+use crate::storage::Storage;
+use crate::tuning::{PRUNING_PERIOD_MS, RESTORE_WITHIN_MS, RULES_INTERVAL, SHARDS, SWEEP_INTERVAL};
+
+/// Beneath it, each incarnation of etcd says when it first decided how long lines are kept.
+const CATALOGS: &str = "logs/catalogs";
+
+/// An account's limits at a time in Unix milliseconds, if it has any.
+pub type LimitsOf = fn(&Account, u64) -> Option<TenantLimits>;
+
+pub struct Rulebook {
+    pub storage: Arc<Storage>,
+    pub mirror: Mirror,
+    pub limits_of: LimitsOf,
+    pub rules: watch::Sender<[Rules; SHARDS]>,
+}
+
+/// Each tenant's limits, with the revision of its account and the time for which they were worked out.
+type Known = HashMap<LogId, (Option<Revision>, u64, Option<Arc<TenantLimits>>)>;
+
+impl Rulebook {
+    pub async fn keep_current(self) {
+        let (mut known, mut trusted_from_ms) = (Known::new(), None);
+        loop {
+            if let Err(error) = self.update(&mut known, &mut trusted_from_ms).await {
+                tracing::debug!("no more log lines expire for now: {error:#}");
+            }
+            sleep(RULES_INTERVAL).await;
+        }
+    }
+
+    async fn update(&self, known: &mut Known, trusted_from_ms: &mut Option<(bool, u64)>) -> Result<()> {
+        let now = (self.storage.clock)();
+        let catalog = self.mirror.catch_up().await?;
+        ensure!(!catalog.is_being_restored, "a restore is under way");
+        let (earlier, limits_of) = (std::mem::take(known), self.limits_of);
+        // Limits move in steps, so that a segment is not rewritten for each line that ends.
+        let step_ms = now - now % PRUNING_PERIOD_MS;
+        *known = self.storage.compute(move |_| work_out(&catalog, step_ms, limits_of, earlier)).await;
+        let mut shards: [HashMap<_, _>; SHARDS] = Default::default();
+        for (log, (.., limits)) in known {
+            shards[Shard::of(*log).index()].extend(limits.clone().map(|limits| (*log, limits)));
+        }
+
+        let has_retentions = shards.iter().flat_map(HashMap::values).any(|it| it.longest_days > 0);
+        if trusted_from_ms.is_none_or(|(had_retentions, _)| has_retentions && !had_retentions) {
+            let incarnation = self.mirror.incarnation().context("etcd is new")?;
+            let from_ms = trusted_from(&self.storage, incarnation, has_retentions).await?;
+            *trusted_from_ms = Some((has_retentions, from_ms));
+        }
+        let is_trusted = trusted_from_ms.is_some_and(|(_, from_ms)| from_ms <= now);
+        self.rules.send_modify(|all| {
+            for (rules, tenants) in all.iter_mut().zip(shards) {
+                rules.as_of_ms = if is_trusted { now } else { 0 };
+                rules.longest_days = tenants.values().map(|it| it.longest_days).max().unwrap_or(0);
+                if *rules.tenants != tenants {
+                    rules.tenants = Arc::new(tenants);
+                }
+            }
+        });
+        Ok(())
+    }
+}
+
+fn work_out(catalog: &Catalog, unix_ms: u64, limits_of: LimitsOf, mut earlier: Known) -> Known {
+    // Until then a node of 0.3.0 may hold any shard, and could not read a thinned segment.
+    let accounts = catalog.accounts.iter().filter(|_| catalog.version >= LogGroupTag::SINCE);
+    let of_account = |(tenant, account): (_, &Arc<Account>)| {
+        let (log, revision) = (account.tenant.log, catalog.account_revisions.get(tenant).copied());
+        let unchanged = earlier.remove(&log).filter(|it| (it.0, it.1) == (revision, unix_ms));
+        (log, unchanged.unwrap_or_else(|| (revision, unix_ms, limits_of(account, unix_ms).map(Arc::new))))
+    };
+    accounts.map(of_account).collect()
+}
+
+/// From when lines may end by this incarnation's word. An etcd that replaces a lost one knows no group's retention until a
+/// backup is restored, so it waits if an earlier one had any.
+pub async fn trusted_from(storage: &Storage, incarnation: &[u8], has_retentions: bool) -> Result<u64> {
+    let (own, now) = (u64::from(crc32c::crc32c(digest(&SHA256, incarnation).as_ref())), (storage.clock)());
+    let records =
+        Vec::from_iter(storage.names(CATALOGS).await?.iter().filter_map(|it| parse_numbers::<3>(it)));
+    let began_ms = records.iter().filter(|[whose, ..]| *whose == own).map(|[_, began_ms, _]| *began_ms).min();
+    let has_predecessor = records.iter().any(|[whose, ..]| *whose != own);
+    if began_ms.is_none() && (has_retentions || has_predecessor) {
+        let key = move |attempt: u32| format!("{CATALOGS}/{}", join_numbers([own, now, attempt.into()]));
+        storage.bucket.put_unique(key, Bytes::new()).await?;
+    }
+    Ok(if has_predecessor { began_ms.unwrap_or(now) + RESTORE_WITHIN_MS } else { 0 })
+}
+
+/// Only a holder erases lines, and a shard that nobody uses has none. So each that has limits is read now and then.
+pub async fn keep_shards_held(node: Node) {
+    loop {
+        sleep(SWEEP_INTERVAL).await;
+        for shard in Shard::all() {
+            if let Some(&log) = (node.store.storage.rules)(shard).tenants.keys().next() {
+                let nothing = LogQuery { log, from_ms: Some(u64::MAX), ..LogQuery::default() };
+                node.call(Request::Page(nothing), Bytes::new()).await;
+            }
+        }
+    }
+}
