@@ -33,6 +33,7 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
         .worker_threads(4)
         .max_blocking_threads(16)
         .thread_name("bucket")
+        .on_thread_park(crate::heaps::trim)
         .enable_all()
         .build();
     runtime.expect("starting the bucket's threads")

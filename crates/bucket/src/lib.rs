@@ -8,6 +8,7 @@ pub mod damage;
 mod drafts;
 #[cfg(feature = "faults")]
 pub mod faults;
+pub mod heaps;
 mod hedge;
 pub mod migration;
 mod s3;
@@ -292,9 +293,9 @@ impl Bucket {
             async move {
                 // A write would otherwise make the folder anew, beneath a mount that has gone.
                 if let Some(folder) = folder {
-                    tokio::fs::metadata(&*folder)
-                        .await
-                        .map_err(|error| format!("{}: {error}", folder.display()))?;
+                    let look =
+                        move || folder.metadata().map_err(|error| format!("{}: {error}", folder.display()));
+                    heaps::offload(look).await?;
                 }
                 attempt.await.map_err(|error| error.to_string())
             }

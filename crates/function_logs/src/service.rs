@@ -71,8 +71,12 @@ impl LogService {
         let heads_file = config.data_dir.join(HEADS_FILE);
         storage.heads.merge_encoded(&std::fs::read(&heads_file).unwrap_or_default());
         _ = storage.heads.etcd.set(Etcd::connect(config).await?);
-        let runtime =
-            Builder::new_multi_thread().worker_threads(THREADS).thread_name("logs").enable_all().build()?;
+        let runtime = Builder::new_multi_thread()
+            .worker_threads(THREADS)
+            .thread_name("logs")
+            .on_thread_park(bucket::heaps::trim)
+            .enable_all()
+            .build()?;
         let runtime: &'static Handle = Box::leak(Box::new(runtime)).handle();
         let store = Arc::new(Store::new(storage.clone()));
         let (links, accepted) = mpsc::channel(4096);

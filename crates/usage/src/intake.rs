@@ -69,5 +69,6 @@ async fn write(store: &Arc<Store>, shard: Shard, batches: Vec<Batch>) -> Result<
         rows.into_iter().for_each(|(place, row)| writer.push(place, row));
         writer.finish()
     });
-    store.put(shard, Folder::Intake, &whole.await).await.map(drop)
+    let (_, whole) = (store.intakes.acquire().await?, whole.await);
+    store.put(shard, Folder::Intake, &whole).await.map(drop)
 }

@@ -10,6 +10,11 @@ pub fn configure(role: Role) {
         _ = linux::sys::disable_huge_pages();
         mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, MIN_PURGE_KB);
     }
+    // Its threads mostly free what others have allocated, and that is reused only once its page is looked at again.
+    if role == Role::Control {
+        mimalloc::option_set(mimalloc::sys::mi_option_generic_collect, 100);
+        mimalloc::option_set(mimalloc::sys::mi_option_page_full_retain, 0);
+    }
 }
 
 /// Releases the memory that has been free for some seconds. By itself the allocator does that only while it is busy.
