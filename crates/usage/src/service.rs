@@ -19,7 +19,7 @@ use crate::reconciliation::is_posting;
 use crate::reporter::LIMITS;
 use crate::row::{Resolution, Series, Shard};
 use crate::store::{Clock, Store};
-use crate::tuning::{LONGEST_RUN_S, MAX_SHIPMENTS, SHARDS, SHIPMENT_ROWS, WATERMARKS_SINCE};
+use crate::tuning::{LONGEST_RUN_S, MAX_SHIPMENTS, REPORT_INTERVAL, SHARDS, SHIPMENT_ROWS, WATERMARKS_SINCE};
 use crate::watermarks::{LeaseAges, Reporters};
 use crate::{Counts, Query, Summaries, TenantUsage, compaction};
 
@@ -44,19 +44,21 @@ impl UsageService {
         let place = controls.iter().position(|node| node.name == config.node.name).unwrap_or(0);
         let compaction = compaction::keep_compacting(store.clone(), place, controls.len().max(1));
         let ((links, mut accepted), shared) = (mpsc::channel(MAX_SHIPMENTS), store.clone());
+        let names = |role| config.topology.with_role(role).map(|node| node.name.clone());
+        let (workers, others) = (names(Role::Worker), names(Role::Frontend).chain(names(Role::Dispatcher)));
+        let reporters =
+            Arc::new(Reporters { workers: workers.collect(), others: others.collect(), lease_ages });
+        let workers = reporters.workers.clone();
         std::thread::Builder::new().name("usage".into()).spawn(move || {
             wire::event_loop().expect("a new thread can have an event loop").block_on(async {
                 spawn_local(compaction);
                 let intake = Intake::start(&shared);
+                spawn_local(expect_workers(shared.clone(), intake.clone(), workers));
                 while let Some(stream) = accepted.recv().await {
                     spawn_local(serve_link(stream, shared.clone(), intake.clone(), mirror.clone()));
                 }
             })
         })?;
-        let names = |role| config.topology.with_role(role).map(|node| node.name.clone());
-        let (workers, others) = (names(Role::Worker), names(Role::Frontend).chain(names(Role::Dispatcher)));
-        let reporters =
-            Arc::new(Reporters { workers: workers.collect(), others: others.collect(), lease_ages });
         Ok(Self { store, links, reporters })
     }
 
@@ -96,6 +98,18 @@ impl UsageService {
     /// Every tenant's totals, without durations or concurrency.
     pub async fn usage(&self, range: Range<u64>) -> Result<TenantUsage> {
         self.store.usage(range).await
+    }
+}
+
+async fn expect_workers(store: Arc<Store>, intake: Intake, workers: Vec<String>) {
+    let started = (store.clock)();
+    loop {
+        if let Ok(watermarks) = store.first_watermarks(&workers, started).await
+            && let Receipt::Stored = intake.store(watermarks).await
+        {
+            return;
+        }
+        tokio::time::sleep(REPORT_INTERVAL).await;
     }
 }
 

@@ -579,13 +579,25 @@ async fn minutes_are_overdue_while_every_node_is_silent_or_a_worker_that_has_had
 }
 
 #[tokio::test]
-#[should_panic(expected = "journal/bugs/new_workers_waiting_counts_are_called_complete.md")]
 async fn a_worker_that_has_never_been_heard_is_overdue() {
     let lease_ages = Box::new(|| Box::pin(async { [("worker".to_owned(), 300_u64)].into() }) as _);
-    let reporters = Reporters { workers: vec!["worker".into()], others: Vec::new(), lease_ages };
+    let reporters = Reporters {
+        workers: vec!["worker".into(), "idle".into()],
+        others: vec!["frontend".into()],
+        lease_ages,
+    };
     let cluster = Cluster::new();
+    for start in [START, START + 120] {
+        cluster
+            .send(&cluster.another_node().first_watermarks(&reporters.workers, start).await.unwrap())
+            .await;
+    }
+    cluster.set_time(START + 10 * 60 + 30);
+    let Shipment(mut batches) = Worker::new().report(10, true);
+    batches.extend(cluster.store.watermark("frontend", &batches));
+    cluster.send(&Shipment(batches)).await;
 
     let overdue = cluster.store.overdue(&reporters).await.unwrap();
 
-    assert!(!overdue.is_empty(), "journal/bugs/new_workers_waiting_counts_are_called_complete.md");
+    assert_eq!(overdue, Vec::from_iter(Some(START..START + 6 * 60)));
 }

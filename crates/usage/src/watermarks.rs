@@ -10,7 +10,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use futures::future::BoxFuture;
 
-use crate::messages::{Batch, BatchId};
+use crate::messages::{Batch, BatchId, Shipment};
 use crate::reconciliation::is_nodes_debit;
 use crate::row::{Resolution, Shard};
 use crate::store::Store;
@@ -31,11 +31,18 @@ impl Store {
     pub fn watermark(&self, node: &str, shipment: &[Batch]) -> Option<Batch> {
         let rows = shipment.iter().flat_map(|batch| &batch.rows).map(|(row, _)| row);
         let serial = rows.filter(|row| is_nodes_debit(row)).map(|row| row.time / 60).max()?;
-        Some(Batch {
-            shard: Shard::BOOKS,
-            id: BatchId { source: self.source_of(node), serial },
-            rows: Vec::new(),
-        })
+        Some(self.watermark_at(node, serial))
+    }
+
+    /// For a control node that started at `since`. A worker that has never been heard is overdue from then, once it has a lease.
+    pub async fn first_watermarks(self: &Arc<Self>, workers: &[String], since: u64) -> Result<Shipment> {
+        let ledger = self.whole_ledger(Shard::BOOKS).await?;
+        let unheard = workers.iter().filter(|worker| ledger.last_serial(self.source_of(worker)).is_none());
+        Ok(Shipment(unheard.map(|worker| self.watermark_at(worker, since / 60)).collect()))
+    }
+
+    fn watermark_at(&self, node: &str, serial: u64) -> Batch {
+        Batch { shard: Shard::BOOKS, id: BatchId { source: self.source_of(node), serial }, rows: Vec::new() }
     }
 
     /// The whole minutes that are overdue from all nodes, or from a worker that has had a lease since.

@@ -12,7 +12,7 @@ use usage::{Counts, Periods, Query, Scope};
 use super::bad_request;
 use super::metric::{self, METRICS, Metric, NAMESPACE, Statistic};
 use super::protocol::{Fields, Protocol, list, optional, structure, time};
-use super::{check_count, metric_data, read, read_one};
+use super::{check_count, gaps, metric_data, read, read_one};
 use crate::caller::Caller;
 use crate::error::{Error, Result};
 use crate::services::Call;
@@ -54,7 +54,7 @@ async fn get_statistics(caller: &Caller, request: Fields<'_>) -> Result<Value> {
         let message = "Give Statistics or ExtendedStatistics.";
         return Err(bad_request("InvalidParameterCombinationException", message));
     }
-    let mut points = Vec::new();
+    let (mut points, mut label) = (Vec::new(), request.text("MetricName")?.map(String::from));
     if let Some(metric) = metric {
         let describe = |(start, counts): (u64, Counts)| {
             metric.value(Statistic::Sum, &counts)?;
@@ -67,10 +67,15 @@ async fn get_statistics(caller: &Caller, request: Fields<'_>) -> Result<Value> {
             ];
             Some(structure(plain.iter().map(value).chain(rest)))
         };
+        let range = periods.range.clone();
         let query = Query { scope: metric.scope.clone(), periods, with_percentiles: !extended.is_empty() };
         points.extend(read_one(caller, query).await?.into_iter().filter_map(describe));
+        // The answer has no other place for a warning.
+        if !gaps(caller, range).await?.is_empty() {
+            label = label.map(|name| format!("{name}. {}", metric_data::MAY_BE_SHORT));
+        }
     }
-    Ok(structure([("Label", optional(request.text("MetricName")?)), ("Datapoints", list(points))]))
+    Ok(structure([("Label", optional(label)), ("Datapoints", list(points))]))
 }
 
 /// The token names the last metric that was given, so paging survives metrics that come and go.

@@ -21,7 +21,7 @@ const MAX_DATAPOINTS: u64 = 100_800;
 const MAX_DIFFERENT_PERIODS: usize = 16;
 /// Of expressions that use ones which come after them.
 const MAX_EXPRESSION_DEPTH: usize = 8;
-const MAY_BE_SHORT: &str =
+pub const MAY_BE_SHORT: &str =
     "These figures may be too low: some of a node's counts from this time are missing.";
 
 /// A query of one metric, rather than an expression.
