@@ -156,10 +156,17 @@ impl Migration {
         let ([copied, checked], bucket) = (&mut *self.done.lock().await, self.store.bucket()?);
         bucket.put(&self.marker, Bytes::new()).await?;
         self.copy_all(copied, Pass::Copy).await?;
+        // A write that was too slow for its call goes on.
+        bucket.until_writes_end().await;
         bucket.delete(&self.marker).await?;
         if checked.len() < copied.len() {
             let began = Instant::now();
-            while !bucket.list(COPYING).await?.is_empty() && began.elapsed() < MAX_WRITE_TIME {
+            // A node that is paused may write at any later time, unless it has left the cluster.
+            let nodes = &self.store.old().config.topology.nodes;
+            let may_write = |name: Option<&str>| {
+                began.elapsed() < MAX_WRITE_TIME || nodes.iter().any(|node| name == Some(&node.name))
+            };
+            while bucket.list(COPYING).await?.iter().any(|it| may_write(it.location.filename())) {
                 sleep(RETRY_DELAY).await;
             }
             sleep(RETRY_DELAY).await;

@@ -29,6 +29,7 @@ use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
+use tokio::sync::watch;
 use tokio::time::timeout;
 
 pub use crate::damage::Damage;
@@ -65,6 +66,8 @@ pub struct Bucket {
     /// `None` for S3.
     folder: Option<Arc<PathBuf>>,
     location: Arc<str>,
+    /// Each write of [`put`](Self::put) holds a receiver.
+    writes: watch::Sender<()>,
     #[cfg(feature = "faults")]
     faults: Option<faults::Schedule>,
 }
@@ -112,6 +115,7 @@ impl Bucket {
             hedger: if folder.is_some() { Hedger::single_attempt() } else { Hedger::default() },
             folder: folder.map(Arc::new),
             location,
+            writes: watch::Sender::default(),
             #[cfg(feature = "faults")]
             faults: None,
         }
@@ -169,9 +173,13 @@ impl Bucket {
         }
         let unhedged = Self { hedger: self.hedger.one_at_a_time(), ..self.clone() };
         let bytes = contents.len() as u64;
+        let writes = self.writes.clone();
         let write = move |store: Arc<dyn ObjectStore>, path| {
-            let contents = contents.clone();
-            let write = async move { timeout(MAX_WRITE_TIME, store.put(&path, contents.into())).await };
+            let (contents, under_way) = (contents.clone(), writes.subscribe());
+            let write = async move {
+                let _under_way = under_way;
+                timeout(MAX_WRITE_TIME, store.put(&path, contents.into())).await
+            };
             async move {
                 match tokio::spawn(write).await {
                     Ok(Ok(written)) => written.map(drop),
@@ -183,6 +191,11 @@ impl Bucket {
             }
         };
         unhedged.call("put", key, bytes, write).await
+    }
+
+    /// Returns when none of this node's writes by [`put`](Self::put) is going on, even of those whose calls have ended.
+    pub async fn until_writes_end(&self) {
+        self.writes.closed().await;
     }
 
     /// As [`put`](Self::put), but a write that is slow is hedged by one to `spare`. Readers must look for both.
@@ -350,6 +363,28 @@ fn unless_absent<T>(outcome: object_store::Result<T>) -> object_store::Result<Op
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_write_whose_call_was_given_up_can_be_waited_for() {
+        use object_store::throttle::{ThrottleConfig, ThrottledStore};
+        let slow =
+            ThrottleConfig { wait_put_per_call: std::time::Duration::from_secs(2), ..Default::default() };
+        let store = ThrottledStore::new(object_store::memory::InMemory::new(), slow);
+        let bucket = Bucket::new(Arc::new([Arc::new(store) as _]), None, "memory".into());
+        let until_begun = async {
+            while bucket.writes.is_closed() {
+                tokio::task::yield_now().await;
+            }
+        };
+        tokio::select! {
+            _ = bucket.put("key", Bytes::new()) => {}
+            () = until_begun => {}
+        }
+
+        bucket.until_writes_end().await;
+
+        assert_eq!(bucket.size("key").await.unwrap(), Some(0));
+    }
 
     #[tokio::test]
     async fn a_folder_keeps_lists_and_deletes_objects() {
