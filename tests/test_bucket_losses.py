@@ -4,9 +4,10 @@ import os
 import shutil
 import time
 
-from harness import SAMPLE, at_once, eventually, zip_of
+from harness import SAMPLE, Caller, at_once, eventually, zip_of
 from harness.bucket import bucket_down, stored_zips
 from harness.etcd import SMALL
+from test_backup import KEYS, follow
 from test_logs import printed
 
 # Long enough to be given bytecode.
@@ -68,3 +69,21 @@ def test_code_that_a_worker_has_starts_on_any_and_after_a_change_of_runtime_whil
         for runtime in "python3.12", "python3.11":
             tenant.client.update_function_configuration(**SAMPLE, Runtime=runtime)
         assert tenant.invoke().result == 7
+
+
+def test_a_revoked_key_stays_revoked_in_a_new_cluster_that_has_the_same_bucket(garage, own_cluster, tmp_path):
+    old = own_cluster(*SMALL, garage.flag)
+    tenant = old.new_tenant()
+    leaked = Caller(old, tenant.http("POST", KEYS).json())
+    old.cli("backup", tmp_path / "backup")
+    assert tenant.http("DELETE", f"{KEYS}/{leaked.access_key_id}").status == 204
+    eventually(lambda: garage.objects("revoked-keys/"))
+    old.down()
+
+    new = own_cluster(*SMALL, garage.flag)
+    new.cli("restore", tmp_path / "backup", "--seal-key", old.dir / "secrets/seal.key")
+
+    for caller in tenant, leaked:
+        follow(caller, new)
+    eventually(lambda: tenant.http("GET", KEYS).status == 200)
+    assert leaked.http("GET", KEYS).status == 403

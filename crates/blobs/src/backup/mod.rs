@@ -112,12 +112,13 @@ pub enum Restored {
 }
 
 /// Fills a cluster that has no tenants. If it is cut short, run it again.
-/// `old_seal_key` is that of the cluster that was saved, and `operator` is the key that is to run this one.
+/// `old_seal_key` and `old_prefix` are those of the cluster that was saved, and `operator` is the key that is to run this one.
 pub async fn restore(
     config: &NodeConfig,
     file: impl Read + Seek,
     folder: &CodeFolder,
     old_seal_key: &Path,
+    old_prefix: &str,
     operator: &KeyPair,
     with_history: bool,
 ) -> Result<Restored> {
@@ -165,6 +166,9 @@ pub async fn restore(
             "the backup's history can't be restored; if files are missing give their folder with --code, or else pass --without-history",
         )?;
     }
+    revocations::inherit(config, store.bucket()?, old_prefix)
+        .await
+        .context("reading which keys the saved cluster has revoked")?;
     let mut restore = Restore::begin(&etcd, &records).await?;
     raise_epochs(&etcd, config.topology.partitions, &saved).await?;
     code.for_each(async |code, zip| store.put(code, zip).await).await?;

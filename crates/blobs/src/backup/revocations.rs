@@ -8,7 +8,7 @@ use bucket::Bucket;
 use bytes::Bytes;
 use catalog::Mirror;
 use imbl::ordmap::DiffItem;
-use model::{AccessKey, Catalog, MAX_CLOCK_SKEW_MS, Principal};
+use model::{AccessKey, Catalog, MAX_CLOCK_SKEW_MS, NodeConfig, Principal};
 use wire::{report_failure, unix_ms};
 
 /// Beneath it is an empty object for each key, named by its ID.
@@ -60,6 +60,19 @@ async fn record(bucket: &Bucket, gone: Vec<(String, u64)>, started_ms: u64) -> R
 
 pub(super) async fn note_backup(bucket: &Bucket) -> Result<()> {
     add(bucket, BACKUPS, unix_ms().to_string()).await
+}
+
+/// Copies the record of a cluster that had another prefix in the same bucket, if there was one.
+pub(super) async fn inherit(config: &NodeConfig, bucket: &Bucket, old_prefix: &str) -> Result<()> {
+    let mut old = config.clone();
+    old.settings.bucket.prefix = old_prefix.into();
+    if config.settings.bucket.shared_folder.as_ref().is_some_and(|shared| !shared.join(old_prefix).exists()) {
+        return Ok(());
+    }
+    for id in revoked_keys(&Bucket::open(&old)?).await?.difference(&revoked_keys(bucket).await?) {
+        add(bucket, REVOKED, id.clone()).await?;
+    }
+    Ok(())
 }
 
 pub(super) async fn revoked_keys(bucket: &Bucket) -> Result<HashSet<String>> {

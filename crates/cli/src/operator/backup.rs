@@ -88,6 +88,7 @@ impl Restore {
             BufReader::new(file),
             &code,
             &seal_key,
+            &plan::bucket::prefix_for(&seal_key)?,
             &operator,
             !self.without_history,
         )

@@ -91,7 +91,7 @@ pub fn note_move(old: &BucketSettings, new: &BucketSettings) {
     }
 }
 
-fn prefix_for(seal_key: &Path) -> Result<String> {
+pub fn prefix_for(seal_key: &Path) -> Result<String> {
     let digest = package::hash(format!("bucket prefix {}", files::read(seal_key)?.trim()).as_bytes());
     Ok(format!("lanternfish-{}", hex::encode(&digest.0[..8])))
 }

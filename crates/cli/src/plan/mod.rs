@@ -10,7 +10,7 @@
 //! DIR/machines/NAME/  what to copy to that machine (see [`Machine`])
 //! ```
 
-mod bucket;
+pub mod bucket;
 mod claim;
 mod file;
 mod layout;
