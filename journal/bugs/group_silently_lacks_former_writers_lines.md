@@ -1,12 +1,13 @@
-# Open: a log group lacks a former writer's lines once another function writes to it
+# A log group lacked a former writer's lines once another function wrote to it
 
 **Found by:** A model testing the fixes to stored data.
 
-**Showed:** A function was deleted, and another was made with its group. The group then gave only the new one's lines. The others
-can be read as `/aws/lambda/OLD`.
+**Showed:** A function was deleted, and another was made with its group. The group then gave only the new one's lines.
 
-**Cause:** A read is of one function's log, and a present writer is preferred.
+**Cause:** A read was of one function's log, and a present writer was preferred.
 
-**Fix:** None yet. A read would have to merge several functions' logs.
+**Fix:** A read names the present writer and all former ones that the key may see. They are in one shard, so one scan and one token serve them all.
 
-**Test:** `tests/test_log_groups.py`, expected to fail.
+**Test:** `test_a_group_keeps_a_former_writers_lines`.
+
+**Cost:** None. It takes effect at `upgrade finish`.

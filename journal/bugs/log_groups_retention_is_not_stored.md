@@ -1,17 +1,29 @@
-# Open: a log group's retention and deletion don't change what is stored
+# A log group's retention and deletion didn't change what was stored
 
 **Found by:** It was on record in `docs/moving-from-lambda.md`.
 
-**Showed:** A group with a retention of 30 days loses its lines after the cluster's seven. A deletion or a shorter retention only
-hides lines.
+**Showed:** A group with a retention of 30 days lost its lines after the cluster's seven. A deletion or a shorter retention only
+hid lines.
 
-**Cause:** A segment holds the lines of a 32nd of the tenants, and expires whole.
+**Cause:** A segment holds the lines of a 32nd of the tenants, and expired whole.
 
-**Fix:** None yet, and no code has been tried. Streams carry their group's tag, which is the first part. A holder must also
-rewrite segments without the lines that have expired, by a catalog that is known to be current. That needs a segment to supersede
-one of the same range and epoch, a horizon for each shard, notices of expiry by group, and a bound on what a tenant may keep.
+**Fix:** A shard's segments expire at its longest retention, and its holder erases whatever ends sooner.
 
-**Test:** Two in `tests/test_log_groups.py`, expected to fail.
+- **Erasing is a merge of one segment.** Every merge leaves out the lines that have ended. The result has the same range and a higher level, and so
+  supersedes its input. An erased entry leaves a blank, so the others keep their IDs and tokens stay valid. A segment that is past the cluster's retention is
+  *thinned* once, to the lines of groups that have a longer one, and its name says so.
+- **Rules have a date.** Every 3 s a control node reads the clock, has etcd show that its catalog is current, and works out each shard's limits as of that time.
+  No later change brings a line back, so rules of any age are safe to act on, and a node that is cut off simply expires nothing more.
+- **Reads and erasure use one function** for a line's group, so nothing is erased that a read could give.
+- **An etcd that replaces a lost one** is current, and knows no retention. The bucket records which incarnations had any, and a new one then expires nothing for three days.
+- **`DeleteRetentionPolicy`** means "keep for ever" on AWS. Falling back to seven days would have erased lines, so the removed retention still holds.
 
-**Not done, or tried in vain:** Keeping each shard for its longest retention was rejected: one tenant could then have all of its
-neighbours' lines kept for ten years.
+**Test:** `crates/function_logs/src/tests/groups.rs`, of which one fails, delays or repeats each call to the bucket in turn, and two in `tests/test_log_groups.py`.
+The test of deletion had allowed 5 s while it was expected to fail. It now allows for the 45 s and two sweeps for which any replaced object stays.
+
+**Cost:** In a shard with a long retention, every segment is read and rewritten once more. After a takeover, a change to a group, and twice a day, a holder reads the index of each of its segments.
+No line expires while etcd is down. An S3 bucket that refuses every write can't thin such a shard. A tenant's logs are bounded by its daily quota times its retention, no longer the cluster's.
+It takes effect at `upgrade finish`.
+
+**Not done, or tried in vain:** Keeping each shard whole for its longest retention would let one tenant have all of its neighbours' lines kept for ten years.
+A separate archive for each tenant would need its own chain, gaps and merges. A group that was created without a retention has the cluster's. The lines of a damaged segment are not erased until it expires.

@@ -16,3 +16,6 @@ backup may hold are recorded.
 **Not done, or tried in vain:** If the bucket is lost with etcd, nothing is left that knows. A revocation is also missed if every
 control node stops before the bucket has taken it.
 Comparing the keys once a second missed one that was made, saved and revoked within that second.
+
+**A gap in that fix,** found by a model testing the operator's tools: a new cluster in the same bucket has another prefix, and so saw no record. A restore now derives the old prefix from the old seal key,
+and copies the record first. The test is in `tests/test_bucket_losses.py`.

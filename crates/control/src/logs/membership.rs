@@ -215,3 +215,38 @@ fn oldest_readable(account: &Account, group: &str) -> u64 {
 fn oldest_untagged(account: &Account, function: &str, group: &str) -> u64 {
     oldest_readable(account, group).max(oldest_readable(account, &format!("{FORMER}{function}")))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use model::{Integrations, Version, VersionNumber};
+
+    use super::*;
+
+    #[test]
+    fn an_untagged_stream_belongs_to_its_published_versions_group() {
+        let version = |number, group: &str| {
+            let integrations = Integrations { log_group: Some(group.into()), ..Integrations::default() };
+            Version {
+                number,
+                function_name: "shop".into(),
+                integrations: integrations.into(),
+                ..Version::default()
+            }
+        };
+        let (mut account, one) = (Account::default(), VersionNumber(1));
+        let mut function = Function { name: "shop".into(), ..Function::default() };
+        function.latest = Arc::new(version(VersionNumber::default(), "trial"));
+        function.published.insert(one, Arc::new(version(one, "live")));
+        account.functions.insert("shop".into(), Arc::new(function));
+        account.put_resource(
+            "trial",
+            LogGroup { is_deleted: true, hidden_before_unix_ms: 5, ..LogGroup::default() },
+        );
+
+        let limits = &stored_limits(&account, 9).unwrap().functions["shop"];
+
+        assert_eq!((limits.untagged.oldest_ms, limits.untagged_versions[&one].oldest_ms), (5, 0));
+    }
+}

@@ -1,0 +1,13 @@
+# Sandboxes that were started during an upgrade wrote to the wrong log group
+
+**Found by:** A model testing the operator's tools.
+
+**Showed:** After `upgrade finish`, a busy version's new lines still went to the group of `$LATEST`, and were hidden with it.
+
+**Cause:** An owner of 0.3.0 does not send a version's group, so the sandbox's stream had no tag for life. Untagged lines were given to the function's earliest group.
+
+**Fix:** An untagged stream still has its version's number, and belongs to that published version's group. That puts 0.3.0's own lines right too.
+
+**Test:** `an_untagged_stream_belongs_to_its_published_versions_group` in `crates/control/src/logs/membership.rs`.
+
+**Cost:** None. Once that version is deleted, such lines belong to the earliest group again.
