@@ -123,7 +123,7 @@ async fn filter_events(caller: &Caller, request: Request) -> Result<Value> {
     };
     let mut answer = json!({ "events": page.lines.into_iter().map(describe).collect::<Vec<_>>() });
     if let Some(next) = page.next {
-        answer["nextToken"] = next.to_string().into();
+        answer["nextToken"] = format!("{direction}{next}").into();
     }
     Ok(answer)
 }

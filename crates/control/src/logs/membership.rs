@@ -235,10 +235,10 @@ mod tests {
                 ..Version::default()
             }
         };
-        let (mut account, one) = (Account::default(), VersionNumber(1));
+        let (mut account, one) = (Account::default(), VersionNumber::Published(1));
         let mut function = Function { name: "shop".into(), ..Function::default() };
         function.latest = Arc::new(version(VersionNumber::default(), "trial"));
-        function.published.insert(one, Arc::new(version(one, "live")));
+        function.published.insert(1, Arc::new(version(one, "live")));
         account.functions.insert("shop".into(), Arc::new(function));
         account.put_resource(
             "trial",
