@@ -306,9 +306,11 @@ impl Bucket {
             async move {
                 // A write would otherwise make the folder anew, beneath a mount that has gone.
                 if let Some(folder) = folder {
-                    let look =
-                        move || folder.metadata().map_err(|error| format!("{}: {error}", folder.display()));
-                    heaps::offload(look).await?;
+                    let look = move || {
+                        heaps::trim();
+                        folder.metadata().map_err(|error| format!("{}: {error}", folder.display()))
+                    };
+                    tokio::task::spawn_blocking(look).await.map_err(|error| error.to_string())??;
                 }
                 attempt.await.map_err(|error| error.to_string())
             }

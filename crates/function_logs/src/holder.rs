@@ -241,7 +241,7 @@ impl Appender {
             admitted.into_iter().for_each(|batch| writer.push(batch));
             writer.finish(&part)
         });
-        let (_, whole) = (storage.new_segments.acquire().await?, whole.await);
+        let whole = whole.await;
         let bytes = whole.segment.bytes;
         self.holder.commit(whole, is_copy).await?;
         metrics::counter!("lanternfish_log_stored_bytes_total").increment(bytes);

@@ -22,7 +22,7 @@ use crate::retention;
 use crate::segment::{Fetched, Index, Segment};
 use crate::shard::{Position, Shard, parse_numbers};
 use crate::tuning::{
-    FETCHED_BYTES, INDEX_CACHE_BYTES, MERGES_AT_ONCE, NEW_SEGMENTS_AT_ONCE, RETRY_INTERVAL, SHARDS,
+    FETCHED_BYTES, INDEX_CACHE_BYTES, MERGES_AT_ONCE, RETRY_INTERVAL, SCANS_AT_ONCE, SHARDS,
 };
 
 /// The cluster's time of day in milliseconds, which no single machine's clock decides.
@@ -49,9 +49,7 @@ pub struct Storage {
     /// These two bound how many whole segments are in memory.
     pub merges: Semaphore,
     pub adoptions: Semaphore,
-    /// Shards write at the same moments, and would otherwise each start a thread.
-    pub new_segments: Semaphore,
-    /// Reads take turns at half of the cores, so that they hold up neither appends nor one another.
+    /// Reads take turns at no more than half of the cores, so that they hold up neither appends nor one another.
     scans: Arc<Semaphore>,
     fetched_bytes: Semaphore,
     indexes: Cache<String, Arc<Index>, IndexWeight>,
@@ -92,8 +90,7 @@ impl Storage {
             is_cut_off: watch::Sender::new(false),
             merges: Semaphore::new(MERGES_AT_ONCE),
             adoptions: Semaphore::new(MERGES_AT_ONCE),
-            new_segments: Semaphore::new(NEW_SEGMENTS_AT_ONCE),
-            scans: Arc::new(Semaphore::new(cores.div_ceil(2))),
+            scans: Arc::new(Semaphore::new(cores.div_ceil(2).min(SCANS_AT_ONCE))),
             fetched_bytes: Semaphore::new(FETCHED_BYTES as usize),
             indexes: Cache::with_weighter(1000, INDEX_CACHE_BYTES, IndexWeight),
         })
@@ -214,7 +211,7 @@ impl Storage {
         work: impl FnOnce(&Seal) -> T + Send + 'static,
     ) -> T {
         let storage = self.clone();
-        bucket::heaps::offload(move || work(&storage.seal)).await
+        bucket::heaps::compute(move || work(&storage.seal)).await
     }
 
     /// Fetches part of a segment for a read, and runs `work` on it as [`compute`](Self::compute) does.

@@ -20,7 +20,7 @@ pub const FULL_SEGMENT_RAW_BYTES: u64 = 64 << 20;
 /// So many segments of one level are merged into one of the next.
 pub const MERGE_FAN_IN: usize = 16;
 pub const MERGES_AT_ONCE: usize = 4;
-pub const NEW_SEGMENTS_AT_ONCE: usize = 4;
+pub const SCANS_AT_ONCE: usize = 6;
 /// One new segment in so many has the shard's whole ledger, which bounds what a takeover reads.
 pub const SEGMENTS_PER_CHECKPOINT: usize = 16;
 pub const SEGMENTS_PER_DIRECTORY: usize = if cfg!(test) { 4 } else { 128 };

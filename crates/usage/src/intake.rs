@@ -69,6 +69,5 @@ async fn write(store: &Arc<Store>, shard: Shard, batches: Vec<Batch>) -> Result<
         rows.into_iter().for_each(|(place, row)| writer.push(place, row));
         writer.finish()
     });
-    let (_, whole) = (store.intakes.acquire().await?, whole.await);
-    store.put(shard, Folder::Intake, &whole).await.map(drop)
+    store.put(shard, Folder::Intake, &whole.await).await.map(drop)
 }

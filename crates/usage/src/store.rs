@@ -19,7 +19,7 @@ use crate::manifest::{Manifest, StoredManifest};
 use crate::row::Shard;
 use crate::table::{Cipher, Table, WholeTable, encode};
 use crate::tuning::{
-    CACHE_BYTES, DECODES_AT_ONCE, FETCHES_AT_ONCE, INTAKES_AT_ONCE, READS_AT_ONCE, SHARDS, SMALL_TABLE_BYTES,
+    CACHE_BYTES, DECODES_AT_ONCE, FETCHES_AT_ONCE, READS_AT_ONCE, SHARDS, SMALL_TABLE_BYTES,
 };
 
 /// The cluster's time of day in Unix seconds, which no single machine's clock decides.
@@ -31,8 +31,6 @@ pub struct Store {
     pub clock: Clock,
     pub reads: Semaphore,
     pub decodes: Semaphore,
-    /// A shipment has a batch for each shard, which would otherwise each start a thread.
-    pub intakes: Semaphore,
     cache: Cache<(String, Range<u64>), Bytes, ByLength>,
     corrupt: Mutex<BTreeSet<Table>>,
     /// The manifest before the newest that this node has seen of each shard. A round spares all that its parent needs, so that
@@ -87,7 +85,6 @@ impl Store {
             seal,
             clock,
             reads,
-            intakes: Semaphore::new(INTAKES_AT_ONCE),
             decodes: Semaphore::new(DECODES_AT_ONCE),
             cache,
             corrupt: Mutex::default(),
@@ -248,7 +245,7 @@ impl Store {
         work: impl FnOnce(&Seal) -> T + Send + 'static,
     ) -> T {
         let store = self.clone();
-        bucket::heaps::offload(move || work(&store.seal)).await
+        bucket::heaps::compute(move || work(&store.seal)).await
     }
 }
 

@@ -44,8 +44,6 @@ pub const STOP_TIMEOUT: Duration = Duration::from_secs(8);
 /// A control node writes to a shard no more often than this, after a burst of so many writes, as when nodes stop in turn.
 pub const INTAKE_INTERVAL: Duration = Duration::from_millis(if cfg!(test) { 1 } else { 1000 });
 pub const INTAKE_BURST: u32 = 8;
-/// So many of those objects are encoded at once.
-pub const INTAKES_AT_ONCE: usize = 2;
 /// Shipments that a control node holds unconfirmed. Others wait in their links.
 pub const MAX_SHIPMENTS: usize = 4096;
 pub const COMPACTION_INTERVAL: Duration = Duration::from_secs(20);

@@ -14,6 +14,8 @@ pub fn configure(role: Role) {
     if role == Role::Control {
         mimalloc::option_set(mimalloc::sys::mi_option_generic_collect, 100);
         mimalloc::option_set(mimalloc::sys::mi_option_page_full_retain, 0);
+        // Or a page that is reused for one small object keeps all that its last use touched.
+        mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
     }
 }
 
