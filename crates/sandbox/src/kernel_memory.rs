@@ -86,15 +86,7 @@ impl KernelMemory {
     pub fn start(root: &Arc<OwnedCgroup>, workers_on_machine: usize) -> io::Result<Self> {
         let (sender, admitted) = mpsc::channel();
         let root = Arc::downgrade(root);
-        let auditor = Auditor {
-            diag: sock_diag::open()?,
-            workers_on_machine: workers_on_machine as u64,
-            records: Vec::new(),
-            last_routine_turn: 0,
-            least_since_survey: i64::MAX,
-            least_uncharged_since_lock_count: i64::MAX,
-            unlisted_before: Unlisted::UNKNOWN,
-        };
+        let auditor = Auditor::new(workers_on_machine)?;
         std::thread::Builder::new()
             .name("kernel-memory".into())
             .spawn(move || auditor.run(&root, &admitted))?;
@@ -131,6 +123,18 @@ struct Auditor {
 }
 
 impl Auditor {
+    fn new(workers_on_machine: usize) -> io::Result<Self> {
+        Ok(Self {
+            diag: sock_diag::open()?,
+            workers_on_machine: workers_on_machine as u64,
+            records: Vec::new(),
+            last_routine_turn: 0,
+            least_since_survey: i64::MAX,
+            least_uncharged_since_lock_count: i64::MAX,
+            unlisted_before: Unlisted::UNKNOWN,
+        })
+    }
+
     fn run(mut self, root: &Weak<OwnedCgroup>, admitted: &Receiver<Record>) {
         let mut unlisted = Unlisted::UNKNOWN;
         while let Some(root) = root.upgrade() {
@@ -428,6 +432,9 @@ impl MachineMemory {
 
 #[cfg(test)]
 mod tests {
+    use std::io::{Read, Write};
+    use std::process::{Command, Stdio};
+
     use super::*;
 
     const MB: u64 = 1 << 20;
@@ -438,6 +445,43 @@ mod tests {
         socket.unsent =
             Queue { payload_bytes: packets * bytes_in_each, total_bytes: packets * (bytes_in_each + 900) };
         Holding::of(&[], &vec![socket; sockets], 0)
+    }
+
+    /// The last of thirty processes, with a thousand descriptors each, has the locks.
+    const HIDES_LOCKS: &str = "import fcntl, os, sys, tempfile, time
+input()
+file, others = tempfile.TemporaryFile(), [os.dup(0) for _ in range(1000)]
+for _ in range(29): os.fork() and os._exit(len(sys.stdin.read()))
+for index in range(12_000, 0, -1): fcntl.lockf(file, fcntl.LOCK_EX, 1, 2 * index)
+while time.process_time() < 2: pass
+print(flush=True)
+sys.stdin.read()";
+
+    #[test]
+    fn locks_behind_many_descriptors_are_found_though_the_machines_memory_does_not_grow() {
+        let dir = tempfile::tempdir().unwrap();
+        let root = linux::cgroup::make_root(dir.path(), 1).unwrap();
+        let cgroup = root.add_tenant(100).unwrap().add_sandbox().unwrap();
+        let mut python = Command::new("python3");
+        let mut hoarder =
+            python.args(["-c", HIDES_LOCKS]).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        for mut file in cgroup.open_membership_files().unwrap() {
+            file.write_all(hoarder.id().to_string().as_bytes()).unwrap();
+        }
+        hoarder.stdin.as_mut().unwrap().write_all(b"\n").unwrap();
+        hoarder.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        let (sender, admitted) = mpsc::channel();
+        KernelMemory(sender).admit(&cgroup, None, 128);
+        let mut auditor = Auditor { records: admitted.iter().collect(), ..Auditor::new(1).unwrap() };
+
+        auditor.count_locks_routinely();
+        auditor.count_locks(0);
+
+        hoarder.wait().unwrap();
+        let was_killed = cgroup.killed_for_kernel_memory.load(Ordering::SeqCst);
+        drop((cgroup, root));
+        linux::cgroup::remove_recorded(dir.path()).unwrap();
+        assert!(was_killed);
     }
 
     #[test]

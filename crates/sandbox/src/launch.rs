@@ -331,7 +331,7 @@ fn environment(
         ("AWS_LAMBDA_FUNCTION_VERSION", &version.number.to_string()),
         ("AWS_LAMBDA_FUNCTION_MEMORY_SIZE", &version.memory_mb.to_string()),
         ("AWS_LAMBDA_INITIALIZATION_TYPE", "on-demand"),
-        ("AWS_LAMBDA_LOG_GROUP_NAME", &format!("/aws/lambda/{}", version.function_name)),
+        ("AWS_LAMBDA_LOG_GROUP_NAME", &version.log_group()),
         ("AWS_LAMBDA_RUNTIME_API", &RUNTIME_API.to_string()),
         ("LAMBDA_TASK_ROOT", CODE_DIR),
         ("LAMBDA_RUNTIME_DIR", RUNTIME_DIR),
@@ -357,4 +357,12 @@ fn an_images_extensions_are_found_behind_a_link() {
     let version = Version { container: Some(Arc::default()), ..Version::default() };
 
     assert_eq!(find_extensions(&version, Folders { code: root.path(), layers: None }).unwrap(), ["tracer"]);
+}
+
+#[test]
+fn a_function_is_told_the_log_group_that_it_has_chosen() {
+    let integrations = model::Integrations { log_group: Some("/shop/all".into()), ..Default::default() };
+    let version = Version { integrations: integrations.into(), ..Version::default() };
+
+    assert_eq!(environment(&version, &[], "", "")["AWS_LAMBDA_LOG_GROUP_NAME"], "/shop/all");
 }
