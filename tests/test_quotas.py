@@ -241,20 +241,21 @@ def test_a_tenant_can_revoke_a_key_that_floods_it_with_changes(start):
 
 
 def test_a_tenant_that_has_used_its_share_of_controls_cpu_waits_alone(start):
-    cluster, flooder, neighbour = start(control_cpu_percent_per_tenant=1)
+    cluster, flooder, _ = start(control_cpu_percent_per_tenant=1)
+    # It has made no call, since on a busy machine one deploy can use up so small a share.
+    neighbour = cluster.new_tenant()
 
     def delayed():
         return cluster.metric("control", "lanternfish_control_calls_delayed_total")
 
-    def flood(_):
-        for _ in range(25):
-            flooder.http("GET", "/2015-03-31/functions")
-
-    # On a busy machine, calls that come one after another are too slow to use even this share.
-    eventually(lambda: at_once(8, flood) and delayed() > 0)
+    # So costly to parse that a few dozen calls use up the share. A starved process can't make enough cheap ones.
+    body = json.dumps({"Tags": {str(number): "v" for number in range(15_000)}}).encode()
+    eventually(
+        lambda: at_once(8, lambda _: flooder.http("POST", "/2017-03-31/tags/sample", body)) and delayed() > 0
+    )
 
     before = delayed()
-    neighbour.client.put_function_concurrency(**SAMPLE, ReservedConcurrentExecutions=5)
+    assert neighbour.http("POST", KEYS).status == 201
     assert delayed() == before
 
 
