@@ -112,29 +112,6 @@ def test_a_script_sets_no_cookie_for_another_tenants_url(cluster, page):
 
 
 @known_issue("stolen_nodes_reach_too_far")
-def test_a_worker_presents_only_the_hosts_that_it_was_given(own_cluster):
-    cluster = own_cluster("--workers", 2, "--partitions", 1)
-    file = cluster.dir / "machine.json"
-    machine = json.loads(file.read_text())
-    worker = next(node for node in machine["topology"]["nodes"] if node["name"] == "worker-0")
-    worker["hosts"].append({"id": 777, "partition": 0})
-
-    cluster.cli("node", "stop", "worker-0")
-    file.write_text(json.dumps(machine))
-    cluster.cli("node", "start", "worker-0")
-
-    try:
-        eventually(
-            lambda: any(
-                host["id"] == 777 and host["condition"] == "serving" for host in cluster.status()["hosts"]
-            )
-        )
-    except AssertionError:
-        return
-    raise Exposed
-
-
-@known_issue("stolen_nodes_reach_too_far")
 @pytest.mark.parametrize("role", ["frontend", "dispatcher"])
 def test_the_seal_key_is_kept_from_a_node_that_faces_tenants(cluster, role):
     ensure(not (cluster.credentials(role) / "seal.key").exists())

@@ -1,5 +1,6 @@
 """Whoever has broken into a worker gets nothing of the tenants that were not placed there."""
 
+import json
 import shutil
 import struct
 import zipfile
@@ -76,3 +77,25 @@ def test_nor_can_one_that_joined_after_the_store_started(cluster, stolen, tmp_pa
 
     assert spy.heard() == b""
     assert b'"time"' in spy.request("$SYS.REQ.USER.INFO"), "it can do its own work"
+
+
+def test_a_worker_presents_only_the_hosts_that_it_was_given(own_cluster):
+    cluster = own_cluster("--workers", 3, "--partitions", 1)
+    file = cluster.dir / "machine.json"
+    machine = json.loads(file.read_text())
+    worker = next(node for node in machine["topology"]["nodes"] if node["name"] == "worker-0")
+    worker["hosts"].append({"id": 777, "partition": 0})
+
+    def has_joined():
+        return any(host["id"] == 777 and host["condition"] == "serving" for host in cluster.status()["hosts"])
+
+    def is_refused():
+        return all("was not given" in log.read_text() for log in cluster.dir.glob("logs/placement-*.log"))
+
+    assert not is_refused()
+    cluster.cli("node", "stop", "worker-0")
+    file.write_text(json.dumps(machine))
+    cluster.cli("node", "start", "worker-0")
+
+    eventually(lambda: is_refused() or has_joined())
+    assert not has_joined()

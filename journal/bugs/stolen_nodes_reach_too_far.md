@@ -1,14 +1,11 @@
 # A node that is broken into reaches further than its work needs
 
-Open. The first part can't be fixed. The others can, and nothing was built for them.
+Open, but for [a worker's false hosts](stolen_worker_presents_false_hosts.md). Nothing was built for the parts that could be fixed.
 
 **Found by:** It was on record in [the security review](../security-review.md).
 
 **A worker can attract any function.** An honest worker with idle seats is given cold starts, with their code and variables. A stolen one that runs the same program, and copies what arrives, sends the same bytes. So no rule of placement can
 tell them apart. Only proof from the hardware, or workers that are kept for one tenant, would.
-
-**It can present hosts that it was not given,** which attracts more, and can outvote a partition's real hosts. Placement could hold a worker to the hosts in its own copy of the cluster file. But `upgrade apply` restarts workers before placement nodes, so it would then wait for ever after
-`hosts_per_worker` was raised, and a worker that was added since is in no copy. The hosts would have to be in the worker's certificate, which existing clusters would have to issue anew.
 
 **It can speak for any function of a tenant that it has served,** since its proof is for the tenant. A proof for each function would gain only the time that attracting the others takes.
 
@@ -18,4 +15,4 @@ A dispatcher needs less: it could be given only its mappings' secrets, under ano
 
 **Certificates never expire.** No node has the authority's key, so nothing could renew them, and an expiry would stop a cluster that had been left alone. [Replacing the authority](../../docs/upgrades.md#replacing-the-certificate-authority) ends them all.
 
-**Test:** The last three in `tests/test_known_security_issues.py`, expected to fail.
+**Test:** The last two in `tests/test_known_security_issues.py`, expected to fail.

@@ -43,11 +43,12 @@ pub async fn caller(links: &Links, topology: &Topology, stream: Stream) {
 }
 
 pub async fn worker(links: &Links, topology: &Topology, stream: Stream) {
-    let worker = stream.peer().name.clone();
+    let peer = stream.peer().clone();
+    let worker = peer.name.clone();
     let (sender, mut receiver) = wire::link::<ToWorker, FromWorker>(stream, LIMITS);
     let Ok(FromWorker::Hello(hosts)) = receiver.recv().await else { return };
-    if let Some(host) = hosts.iter().find(|host| !topology.may_present(&worker, host.id)) {
-        return tracing::warn!(worker, host = %host.id, "a worker claims a host that is another's");
+    if !peer.may_present(&hosts, topology) {
+        return tracing::warn!(worker, "a worker claims hosts that it was not given");
     }
     let link = links.next_id();
     links.workers.borrow_mut().insert(link, sender.clone());

@@ -6,11 +6,12 @@ use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
-use model::{Node, Role};
+use model::{HostSpec, Node, Role};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose,
 };
+use ring::digest::{SHA256, digest};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use serde::{Deserialize, Serialize};
@@ -27,6 +28,7 @@ const NEXT_KEY_FILE: &str = "next-ca.key";
 const PEM_END: &str = "-----END CERTIFICATE-----";
 
 pub(crate) const NODE_SUFFIX: &str = ".node.lanternfish.internal";
+pub(crate) const HOSTS_SUFFIX: &str = ".hosts.lanternfish.internal";
 
 /// A name in the certificate of every node of this role, and of no other. Engines admit clients by it.
 pub fn role_hostname(role: Role) -> String {
@@ -36,6 +38,12 @@ pub fn role_hostname(role: Role) -> String {
 /// A name in the certificate of this node alone.
 pub fn node_hostname(name: &str) -> String {
     format!("{name}{NODE_SUFFIX}")
+}
+
+/// A name in a worker's certificate that stands for its hosts. It is a digest, since there may be hundreds.
+pub(crate) fn hosts_hostname(hosts: &[HostSpec]) -> String {
+    let list = String::from_iter(hosts.iter().map(|host| format!("{}:{} ", host.id, host.partition)));
+    hex::encode(&digest(&SHA256, list.as_bytes()).as_ref()[..20]) + HOSTS_SUFFIX
 }
 
 /// Signs the certificates of one cluster. No node needs its key.
@@ -133,7 +141,7 @@ impl Authority {
     }
 
     /// The common name is the role. The other names are the node's own, [`role_hostname`], its IP
-    /// addresses and the loopback's. NATS takes the first that it knows.
+    /// addresses and the loopback's, and one for a worker's hosts. NATS takes the first that it knows.
     pub fn credentials_for(&self, node: &Node) -> anyhow::Result<Credentials> {
         let mut names = vec![node_hostname(&node.name), role_hostname(node.role)];
         let addresses = [Some(node.address), node.peer_address].into_iter().flatten();
@@ -142,6 +150,7 @@ impl Authority {
                 names.push(name);
             }
         }
+        names.extend((node.role == Role::Worker).then(|| hosts_hostname(&node.hosts)));
         let mut params = CertificateParams::new(names)?;
         params.distinguished_name.push(DnType::CommonName, node.role.name());
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];

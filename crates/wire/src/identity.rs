@@ -15,7 +15,9 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::credentials::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, NODE_SUFFIX, role_hostname};
+use crate::credentials::{
+    AUTHORITY_FILE, CERTIFICATE_FILE, HOSTS_SUFFIX, KEY_FILE, NODE_SUFFIX, hosts_hostname, role_hostname,
+};
 use crate::negotiation;
 
 /// Every link that the cluster has. A listener turns away any other.
@@ -142,9 +144,19 @@ pub struct Peer {
     pub role: Role,
     /// Its name in the topology.
     pub name: String,
+    /// Stands for a worker's hosts. Releases up to 0.3 issued none.
+    hosts_name: Option<String>,
 }
 
 impl Peer {
+    /// Whether this worker was given these hosts, by its certificate or by our topology. Either may be the older.
+    pub fn may_present(&self, hosts: &[model::HostSpec], topology: &model::Topology) -> bool {
+        let listed = topology.nodes.iter().find(|node| node.name == self.name);
+        let is_listed = listed.is_some_and(|node| hosts.iter().all(|host| node.hosts.contains(host)));
+        let is_certified = self.hosts_name.as_ref().is_none_or(|name| *name == hosts_hostname(hosts));
+        is_listed || is_certified && hosts.iter().all(|host| topology.may_present(&self.name, host.id))
+    }
+
     /// Reads a certificate that the handshake has verified.
     pub(crate) fn named_in(certificate: &CertificateDer) -> Option<Self> {
         let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
@@ -152,6 +164,7 @@ impl Peer {
         Some(Self {
             role: Role::ALL.into_iter().find(|role| names.contains(&role_hostname(*role).as_str()))?,
             name: names.iter().find_map(|name| name.strip_suffix(NODE_SUFFIX))?.to_owned(),
+            hosts_name: names.iter().find(|name| name.ends_with(HOSTS_SUFFIX)).map(|name| name.to_string()),
         })
     }
 }
