@@ -13,3 +13,14 @@ No run failed a buyer or a bystander, or had a violation. The differences are wi
 
 The two sales reached at most 4,029 runs. Those that had [refused buyers](open-files.md) reached 4,389, in a longer run, so this is not yet proof that they are mended.
 Fastify, the hostile sale, the alias move and the warm path were not measured. A Node clone that uses `fetch` or TLS now loads them itself, which these sales may not show.
+
+## Small sales on a busy machine
+
+These are single runs of `onsale --checkout python --scale 0.02`, a fifth of the default, with a lightly optimized build beside other work. None had a violation. They are too small to show that any larger sale is mended.
+
+| Variant | Failures |
+|---|---|
+| `alias-move` | None |
+| `worker-dies,owner-dies` | 74 invokes got `OutcomeUnknown`, which is about the lost worker's share of the runs. None was refused |
+| `outages`, with the owner, a front-end and two of six workers paused for 12 s | No buyer. 49 invokes of other tenants, 41 of which had waited at the paused front-end |
+| `two-sales`, with `SnapStart` and 4,000 open files, at a load of up to 126 | **12% of buyers got 503,** and no bystander. By arithmetic those files give about 940 seats, for 800 buyers and the other tenants. Whether seats or CPU ran out was not traced |

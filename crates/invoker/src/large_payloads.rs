@@ -48,7 +48,11 @@ impl LargePayloads {
         if is_paused {
             self.pause_until_drained(queued_bytes);
         }
-        !is_paused && queued_bytes < MAX_BYTES_AHEAD || self.expired.iter().any(|(sent, _)| sent.is(payload))
+        !is_paused && queued_bytes < MAX_BYTES_AHEAD || self.may_be_kept(payload)
+    }
+
+    pub fn may_be_kept(&self, payload: &Bytes) -> bool {
+        self.expired.iter().any(|(sent, _)| sent.is(payload))
     }
 
     pub fn note_expired(&mut self, sent: SentPayload, queued_bytes: usize) {

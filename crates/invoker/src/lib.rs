@@ -134,6 +134,12 @@ impl Invoker {
                     });
                     self.deadlines.within(until - now, acquire).await.unwrap_or(CallEvent::TimeUp)
                 }
+                Step::Ping { .. }
+                    if open.call.may_decline_worker()
+                        && self.workers.is_kept_only_elsewhere(&invocation.payload, grant().worker) =>
+                {
+                    CallEvent::PayloadIsElsewhere
+                }
                 Step::Ping { until } => {
                     self.workers.at(grant().worker).until_ready_for(invocation, now, until).await
                 }

@@ -61,6 +61,13 @@ impl Workers {
         self.workers.borrow_mut().entry(address).or_insert_with(|| self.dial(address)).clone()
     }
 
+    pub fn is_kept_only_elsewhere(&self, payload: &Bytes, address: SocketAddr) -> bool {
+        let keeps = |worker: &Rc<Worker>| worker.state.borrow().large_payloads.may_be_kept(payload);
+        payload.len() > SMALL_PAYLOAD_BYTES
+            && !keeps(&self.at(address))
+            && self.workers.borrow().values().any(keeps)
+    }
+
     pub fn answering_share(&self) -> f64 {
         let workers = self.workers.borrow();
         let answers = |worker: &&Rc<Worker>| {

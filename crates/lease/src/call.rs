@@ -107,6 +107,8 @@ pub enum CallEvent {
     Granted(Grant),
     Denied(Denial),
     Ready,
+    /// Another worker than the lease's has kept the payload.
+    PayloadIsElsewhere,
     Refused(Refusal),
     Done(Outcome),
     /// The invoke's second run ended like this, and the first is no longer waited for.
@@ -222,6 +224,10 @@ impl Call {
                 Step::Finish(Err(InvokeError::Unavailable))
             }
             CallEvent::Ready if now < self.last_start() => self.send(now),
+            CallEvent::PayloadIsElsewhere => {
+                self.refused_by.extend(self.grant.as_ref().map(|grant| grant.worker));
+                self.retry(now)
+            }
             CallEvent::Done(outcome) => self.answer(outcome),
             CallEvent::SecondRunDone(outcome) => {
                 self.give_back();
@@ -277,6 +283,11 @@ impl Call {
 
     pub fn refused_by(&self) -> &[SocketAddr] {
         &self.refused_by
+    }
+
+    /// Whether the lease in hand may be traded for one on another worker. Half of the tries are left for real refusals.
+    pub fn may_decline_worker(&self) -> bool {
+        self.kind == Kind::Event && self.refused_by.len() < MAX_REFUSERS / 2
     }
 
     pub fn is_second_run(&self) -> bool {
