@@ -245,17 +245,42 @@ def test_a_source_is_bundled_as_an_install_script_leaves_it(cli, folder, tmp_pat
     assert contents(tmp_path) == before
 
 
-def test_a_source_that_an_install_script_gives_other_imports_is_refused(tenant, cli, folder):
+@pytest.mark.parametrize(
+    "script",
+    [
+        "echo \"export * from '../sale'\" > price/index.ts",
+        "ln -sf ../sale.ts price/index.ts",
+        "cp sale.ts price.ts",
+        "cp sale.json tsconfig.json",
+    ],
+)
+def test_an_import_leads_where_an_install_script_has_sent_it(cli, folder, script):
     cli("init", "node")
     (folder / "index.mjs").unlink()
-    handler = "import { price } from './price'\nexport const handler = async () => price"
-    manifest = {"scripts": {"prepare": "echo \"export * from './sale'\" > price.ts"}}
-    sources = {"price.ts": "export const price = 100", "sale.ts": "export const price = 80"}
-    write(folder, sources | {"index.ts": handler, "package.json": manifest})
+    files = {
+        "index.ts": "import { price } from '@/price'\nexport const handler = async () => price",
+        "price/index.ts": "export const price = 100",
+        "sale.ts": "export const price = 80",
+        "tsconfig.json": {"compilerOptions": {"paths": {"@/*": ["./*"]}}},
+        "sale.json": {"compilerOptions": {"paths": {"@/price": ["./sale.ts"]}}},
+        "package.json": {"scripts": {"prepare": script}},
+    }
+    write(folder, files)
 
-    assert "price.ts is out of date" in refusal(tenant, folder)
-    run("npm", "run", "prepare", cwd=folder)
     assert deployed(cli) == 80
+
+
+def test_what_an_install_script_builds_in_a_hidden_folder_is_not_dropped(tenant, cli, folder):
+    cli("init", "node")
+    build = "mkdir -p .build && echo 80 > .build/price"
+    handler = "import fs from 'fs'; export const handler = async () => +fs.readFileSync('.build/price')"
+    write(folder, {"index.mjs": handler, ".build/price": "100", ".hooks/install.js": ""})
+
+    write(folder, {"package.json": {"scripts": {"prepare": build}}})
+    assert deployed(cli) == 80
+
+    write(folder, {"package.json": {"scripts": {"prepare": f"node .hooks/install.js && {build}"}}})
+    assert "write into .build" in refusal(tenant, folder)
 
 
 def test_a_rust_source_that_is_put_back_with_its_old_time_is_built(tenant, folder):
@@ -276,6 +301,7 @@ def test_a_rust_source_that_is_put_back_with_its_old_time_is_built(tenant, folde
 
 def test_rust_projects_of_one_name_each_ship_their_own_program(tenant, tmp_path, monkeypatch):
     monkeypatch.setenv("CARGO_TARGET_DIR", str(tmp_path / "target"))
+    monkeypatch.setenv("CARGO_BUILD_TARGET", run("rustc", "--print=host-tuple").stdout.strip())
     names = ["tickets", "refunds", "seats"]
     for name in names:
         manifest = '[package]\nname = "bootstrap"\nedition = "2021"\n[workspace]'

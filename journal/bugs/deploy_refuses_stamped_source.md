@@ -6,7 +6,11 @@
 
 **Cause:** [The check for stale sources](deploy_bundles_before_prepare_generates.md) compares what was bundled with what the script then writes.
 
-**Fix:** If the scripts change a source, esbuild runs again in a twin of the project. That has the scripts' sources at the same paths, and links to all around them, so `tsconfig.json` finds what it extends. `deploy` refuses only if the handler then imports other files, which `npm install` mends.
+**Fix:** If the scripts change any file, esbuild runs again in a twin of the project. That has the scripts' files at the project's path, and links to all around them, so `tsconfig.json` finds what it extends.
+
+**A first fix looked only at the contents of the bundle's sources.** A model that tested it found six scripts that changed where an import leads, and whose old code went live (`test_an_import_leads_where_an_install_script_has_sent_it`).
+
+**Left:** a project whose `paths` come from a file in another folder outside it is still refused, as those lead back to the unchanged files.
 
 **Not chosen:** Bundling in the stage would silently lose a `tsconfig.json` above the project.
 

@@ -6,7 +6,7 @@
 
 **Cause:** Their packages have one name, so cargo took the first's build for the second's. The program was also copied after cargo had let go of its lock.
 
-**Fix:** [Local packages are cleaned first](rust_deploy_ships_stale_build.md), and one lock covers that, the build and the copy.
+**Fix:** [Each deploy builds in a folder of its own](rust_deploy_ships_stale_build.md).
 
 **Test:** `test_deploy_sources.py::test_rust_projects_of_one_name_each_ship_their_own_program`.
 

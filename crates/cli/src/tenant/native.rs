@@ -8,8 +8,7 @@ use anyhow::{Context, Result};
 use indicatif::ProgressBar;
 use serde_json::Value;
 
-use super::pack::{lasting_folder, run};
-use crate::files;
+use super::pack::run;
 
 pub fn build_go(folder: &Path, stage: &Path, progress: &ProgressBar) -> Result<()> {
     progress.set_message("Building with go");
@@ -56,7 +55,10 @@ pub fn build_rust(folder: &Path, stage: &Path, progress: &ProgressBar) -> Result
     progress.set_message("Building with cargo");
     let locate = ["locate-project", "--workspace", "--message-format=plain"];
     let manifest = run(Command::new("cargo").args(locate).current_dir(folder))?;
-    let lock = Path::new(manifest.trim_end_matches('\n')).with_extension("lock");
+    let manifest = Path::new(manifest.trim_end_matches('\n'));
+    // Another member's deploy must not see a lock that is about to be removed.
+    let _turn = fs::File::open(manifest).inspect(|file| _ = file.lock())?;
+    let lock = manifest.with_extension("lock");
     let is_locked = lock.exists();
     let built = run_cargo(folder, stage, is_locked);
     if !is_locked {
@@ -66,9 +68,9 @@ pub fn build_rust(folder: &Path, stage: &Path, progress: &ProgressBar) -> Result
 }
 
 fn run_cargo(folder: &Path, stage: &Path, is_locked: bool) -> Result<()> {
-    let target = lasting_folder(stage).join("cargo");
-    // Projects share the folder, and their programs may have the same name.
-    let _turn = files::lock(&target.with_extension("lock"))?;
+    // Nothing is kept from an earlier build. cargo judges files by their times and packages by their names, and so can take
+    // an old or another project's program for this one's.
+    let target = stage.with_file_name("target");
     let command = |name: &str| {
         let mut cargo = Command::new("cargo");
         cargo.arg(name).args(is_locked.then_some("--locked")).current_dir(folder);
@@ -77,12 +79,6 @@ fn run_cargo(folder: &Path, stage: &Path, is_locked: bool) -> Result<()> {
     };
     let listing = run(command("metadata").args(["--no-deps", "--format-version=1"]))?;
     let program = rust_program(folder, &serde_json::from_str(&listing)?)?;
-    // cargo goes by the times of local files, and so misses one that was replaced by an older one.
-    let packages = run(command("tree").args(["--prefix=none", "--edges=normal,build", "--color=never"]))?;
-    let local = packages.lines().filter(|line| line.contains(" (/"));
-    let local = local.filter_map(|line| Some(format!("--package={}", line.split_once(' ')?.0)));
-    run(command("clean").arg("--release").args(local))?;
-
     let mut cargo = command("rustc");
     // Static, as the workers' C library may be older than this machine's.
     cargo.args([

@@ -104,19 +104,9 @@ fn open(zip: Vec<u8>) -> Result<Option<Package>> {
 fn scratch_folder(project: &Path) -> Result<TempDir> {
     let mut builder = tempfile::Builder::new();
     builder.prefix(SCRATCH_PREFIX).permissions(fs::Permissions::from_mode(0o700));
-    let in_cache = cache_folder().and_then(|cache| builder.tempdir_in(cache).ok());
+    let cache = std::env::home_dir().map(|home| home.join(".cache/lanternfish"));
+    let in_cache = cache.and_then(|it| fs::create_dir_all(&it).and_then(|()| builder.tempdir_in(it)).ok());
     in_cache.map_or_else(|| builder.tempdir_in(project), Ok).context("making a folder to pack in")
-}
-
-fn cache_folder() -> Option<PathBuf> {
-    let cache = std::env::home_dir()?.join(".cache/lanternfish");
-    fs::create_dir_all(&cache).is_ok().then_some(cache)
-}
-
-/// Where a build may keep files for the next: in the cache if the stage could be made there, or else only beside it.
-pub fn lasting_folder(stage: &Path) -> PathBuf {
-    let cache = cache_folder().and_then(|cache| cache.canonicalize().ok());
-    cache.filter(|cache| stage.starts_with(cache)).unwrap_or_else(|| stage.with_file_name(""))
 }
 
 fn copy_sources(folder: &Path, project: &Project, stage: &Path, progress: &ProgressBar) -> Result<()> {

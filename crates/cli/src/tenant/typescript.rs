@@ -52,32 +52,56 @@ pub fn compile(folder: &Path, handler: &str, stage: &Path, progress: &ProgressBa
 }
 
 impl Bundle {
-    /// esbuild read the project's own folder. If install scripts have since changed a source in the stage, it runs again.
+    /// esbuild read the project's own folder. If install scripts have since changed the stage, it runs again on their files.
     pub fn refresh(&self, folder: &Path, stage: &Path, progress: &ProgressBar) -> Result<()> {
-        // The stage's manifest is saved anew as UTF-8.
-        let own = self.inputs.iter().filter(|it| !it.starts_with("..") && *it != Path::new("package.json"));
-        let changed =
-            Vec::from_iter(own.filter(|it| fs::read(folder.join(it)).ok() != fs::read(stage.join(it)).ok()));
-        let Some(first) = changed.first() else { return Ok(()) };
+        let folder = &folder.canonicalize()?;
+        let is_changed = |path: &&PathBuf| {
+            let (before, after) = (folder.join(path), stage.join(path));
+            // The stage's manifest is saved anew as UTF-8.
+            let is_same_text = || files::read(&before).is_ok_and(|it| files::read(&after).ok() == Some(it));
+            !path.starts_with("..") && fs::read(&before).ok() != fs::read(&after).ok() && !is_same_text()
+        };
+        let staged = self.staged_sources(stage)?;
+        let Some(changed) = self.inputs.iter().chain(&staged).find(is_changed) else { return Ok(()) };
         let again = || {
-            let twin = self.make_twin(&folder.canonicalize()?, &stage.with_file_name("twin"))?;
-            changed.iter().try_for_each(|it| fs::copy(stage.join(it), twin.join(it)).map(drop))?;
+            let twin = self.make_twin(folder, stage, &staged)?;
             let inputs = run_esbuild(&twin, &self.source, self.is_module, stage, progress)?;
-            ensure!(inputs == self.inputs, "the handler then imports other files");
+            let is_original = |input: &PathBuf| {
+                twin.join(input)
+                    .canonicalize()
+                    .is_ok_and(|it| it.starts_with(folder) && !it.starts_with(stage.with_file_name("")))
+            };
+            ensure!(!inputs.iter().any(is_original), "an import leads from outside the folder back into it");
             Ok(())
         };
         again().with_context(|| {
-            let name = first.display();
+            let name = changed.display();
             format!("{name} is out of date, since the project's install scripts change it; run `npm install` first")
         })
     }
 
-    /// Copies the sources and their settings to the same paths under `root`, and links all that lies beside them and
-    /// above. Returns the project's place there.
-    fn make_twin(&self, folder: &Path, root: &Path) -> Result<PathBuf> {
-        let twin = |path: &Path| root.join(path.strip_prefix("/").unwrap_or(path));
+    fn staged_sources(&self, stage: &Path) -> Result<Vec<PathBuf>> {
+        let outputs =
+            ["mjs", "cjs", "mjs.map", "cjs.map"].map(|it| stage.join(self.source.with_extension(it)));
+        let mut walk = WalkBuilder::new(stage);
+        walk.standard_filters(false).follow_links(true).filter_entry(|it| it.file_name() != "node_modules");
+        let paths = walk.build().map(|entry| Ok(entry?.into_path())).collect::<Result<Vec<_>>>()?;
+        let sources = paths.iter().filter(|path| path.is_file() && !outputs.contains(path));
+        sources.map(|path| Ok(path.strip_prefix(stage)?.into())).collect()
+    }
+
+    /// Makes a tree in which the staged files have the project's place, and returns that. The sources and settings from outside
+    /// the project are copied to theirs, and all that lies beside them is linked.
+    fn make_twin(&self, folder: &Path, stage: &Path, staged: &[PathBuf]) -> Result<PathBuf> {
+        let twin = |path: &Path| stage.with_file_name("twin").join(path.strip_prefix("/").unwrap_or(path));
+        for path in staged {
+            let copy = twin(&folder.join(path));
+            fs::create_dir_all(copy.with_file_name(""))?;
+            fs::copy(stage.join(path), copy)?;
+        }
         let sources = self.inputs.iter().map(|input| folder.join(input).canonicalize());
-        let sources = sources.collect::<Result<BTreeSet<_>, _>>()?;
+        let mut sources = sources.collect::<Result<BTreeSet<_>, _>>()?;
+        sources.retain(|source| !source.starts_with(folder));
         let folders = sources.iter().flat_map(|source| source.ancestors().skip(1));
         let folders = BTreeSet::from_iter(folders.chain(folder.ancestors()));
         for folder in &folders {
@@ -85,11 +109,14 @@ impl Bundle {
             // A folder above may be one that can only be passed through.
             for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
                 let path = entry.path();
+                if folders.contains(&*path) || twin(&path).exists() {
+                    continue;
+                }
                 let is_settings =
                     entry.file_name().to_string_lossy().starts_with("tsconfig") && path.is_file();
                 if sources.contains(&path) || is_settings {
-                    fs::write(twin(&path), fs::read(&path)?)?;
-                } else if !folders.contains(&*path) {
+                    fs::copy(&path, twin(&path))?;
+                } else {
                     symlink(&path, twin(&path))?;
                 }
             }
