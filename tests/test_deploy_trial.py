@@ -115,9 +115,12 @@ def test_a_functions_own_words_are_not_taken_for_a_failed_init(tenant, cli, fold
     assert cli("deploy")["version"] == "2"
 
 
-def test_a_failed_init_is_shown_from_a_log_group_of_the_functions_own(tenant, client, folder):
+@pytest.mark.parametrize("writers", [["shop"], ["shop", "sample"]], ids=["alone", "shared"])
+def test_a_failed_init_is_shown_from_a_log_group_of_the_functions_own(tenant, client, folder, writers):
     deploy_with(tenant, folder, "good")
-    client.update_function_configuration(FunctionName="shop", LoggingConfig={"LogGroup": "/shop/api"})
+    tenant.deploy()
+    for name in writers:
+        client.update_function_configuration(FunctionName=name, LoggingConfig={"LogGroup": "/shop/api"})
 
     write(folder, {"handler.py": "import missing"})
 

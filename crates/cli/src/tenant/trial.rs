@@ -2,6 +2,7 @@
 //! That runs its init and not its handler, whose effects we can't know.
 
 use std::cell::OnceCell;
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -38,14 +39,20 @@ struct Progress {
 
 pub async fn run(api: &Api, version: &Configuration) -> Result<Trial> {
     let since_ms = OnceCell::new();
+    // A group that functions share can't be read, and each one's default group has its lines.
+    let groups = BTreeSet::from([
+        format!("/aws/lambda/{}", version.function_name),
+        version.logging_config.log_group.clone(),
+    ]);
     // The log only ends the wait early. While it can't be read, a failure is found by the deadline.
     let failed = async {
         loop {
             tokio::time::sleep(MAX_POLL_INTERVAL).await;
-            if let Some(&since_ms) = since_ms.get()
-                && let Ok(Some(output)) = failed_init(api, version, since_ms).await
-            {
-                return Trial::Failed(output);
+            let Some(&since_ms) = since_ms.get() else { continue };
+            for group in &groups {
+                if let Ok(Some(output)) = failed_init(api, version, group, since_ms).await {
+                    return Trial::Failed(output);
+                }
             }
         }
     };
@@ -88,9 +95,14 @@ async fn start(api: &Api, version: &Configuration, since_ms: &OnceCell<u64>) -> 
 }
 
 /// What a sandbox of this version logged, if its init has failed.
-async fn failed_init(api: &Api, version: &Configuration, since_ms: u64) -> Result<Option<String>> {
+async fn failed_init(
+    api: &Api,
+    version: &Configuration,
+    group: &str,
+    since_ms: u64,
+) -> Result<Option<String>> {
     let read = async |mut query: Value| {
-        query["logGroupName"] = version.logging_config.log_group.as_str().into();
+        query["logGroupName"] = group.into();
         query["startTime"] = since_ms.into();
         let mut page = api.call_logs("FilterLogEvents", &query).await?;
         anyhow::Ok(serde_json::from_value::<Vec<Value>>(page["events"].take())?)
