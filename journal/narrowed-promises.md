@@ -21,7 +21,7 @@
 | P41, P42, P48: code is in the bucket | Code and logs can grow beyond three machines' disks |
 | P66 and P68, secrets and workers' links to control | Those are features. A function still holds no key |
 | P76, default clones | Without them, 7 to 53% of a sale's buyers failed |
-| P5, 503 where hosts are silent | The platform can't tell whether the limit is reached, and a 429 would blame the tenant. The lost slots are a known issue |
+| P5, 503 where hosts are silent | The platform can't tell whether the limit is reached, and a 429 would blame the tenant. The brief says 429, so this is still a known issue |
 | P69, a 502 with the platform's own headers | The request ID finds the run in the log. It holds nothing of the function's |
 | P59, a shared page cache of runtimes' files | Those are read-only and no tenant's. A copy each would cost tens of MB a sandbox |
 

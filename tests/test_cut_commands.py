@@ -2,9 +2,12 @@
 
 import json
 import shutil
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import BINARY, Cluster, returning, run
+from harness import BINARY, Cluster, eventually, returning, run
+from harness.cluster import is_ready
 from harness.cut import cuts
 from test_backup import follow
 from test_commands import deploy_with, folder, write  # noqa: F401
@@ -43,6 +46,24 @@ def test_up_with_another_partition(own_cluster):
 
         assert [row["serving"] for row in cluster.status()["partitions"]] == [True, True]
         cluster.discard()
+
+
+def test_up_follows_a_down_that_was_cut_short(own_cluster):
+    cluster = own_cluster(*SMALL)
+    tenant, worker = cluster.new_tenant(), cluster.node("worker-0")
+    tenant.deploy()
+    with ThreadPoolExecutor() as pool:
+        # This keeps the front-end and the worker from ending at once.
+        pool.submit(tenant.invoke, event={"sleep": 5})
+        eventually(lambda: cluster.status()["partitions"][0]["running"])
+        with subprocess.Popen([BINARY, "down", "--dir", cluster.dir]) as down:
+            eventually(lambda: not is_ready(worker))
+            down.kill()
+
+        cluster.up()
+
+    assert cluster.node("worker-0")["pid"] != worker["pid"]
+    assert "FunctionError" not in tenant.invoke().response
 
 
 def test_upgrade_apply(own_cluster):

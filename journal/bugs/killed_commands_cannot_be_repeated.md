@@ -8,10 +8,11 @@
 - A new cluster's folder was taken for one machine of many, or its etcd was never allowed to start empty.
 - After `up --partitions`, the new partition never got an owner.
 - A second `key rotate` left the operator's first key working, and did not say so.
+- `up` failed just after an interrupted `down`, as it took nodes that were stopping for running ones. A model testing the other fixes found that.
 
 **Cause:** Each command acted first, and recorded that later or only in its memory.
 
-**Fix:** A node waits until its pid is recorded. `up` writes the file that ends a cluster's newness last, and marks a restart that is due. A rotation lists the keys that it has still to revoke.
+**Fix:** A node waits until its pid is recorded. `up` writes the file that ends a cluster's newness last, and marks a restart that is due. It first waits for nodes that were told to stop. A rotation lists the keys that it has still to revoke.
 
 **Test:** `test_cut_commands.py`. Orders to workers, zones and partitions, `configure`, `backup`, `restore`, `tenant delete` and `deploy` held already.
 

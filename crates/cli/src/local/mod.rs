@@ -78,6 +78,7 @@ impl Up {
         let machine = self.configure().await?;
         let mut children = Vec::new();
         let serve = async {
+            machine.finish_stopping()?;
             machine.stop(|node| machine.has_lost(node))?;
             let mark = machine.dir.join(NEW_PARTITIONS_FILE);
             if mark.exists() {

@@ -7,7 +7,7 @@ use procfs::process::Stat;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Process {
     pub pid: u32,
     /// In clock ticks since the machine booted.

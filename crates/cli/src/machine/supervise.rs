@@ -25,6 +25,8 @@ const MAX_RUN: Duration = Duration::from_secs(930);
 const FOR_STORES: Duration = Duration::from_millis(500);
 const TIME_TO_START: Duration = Duration::from_secs(120);
 const TIME_TO_DIE: Duration = Duration::from_secs(30);
+/// The processes that were last told to stop.
+const STOPPING_FILE: &str = "run/.stopping";
 
 impl Machine {
     /// Starts the chosen nodes that aren't running. They outlive this process.
@@ -72,6 +74,12 @@ impl Machine {
         self.stop_within(MAX_RUN, &chosen)?;
         // A companion may have restarted its engine meanwhile.
         self.stop(|node| node.role.is_engine() && chosen(node))
+    }
+
+    /// Waits for the nodes that a command told to stop before it was cut short. They would count as running, and then end.
+    pub fn finish_stopping(&self) -> Result<()> {
+        let told: Vec<Process> = files::read_json(&self.dir.join(STOPPING_FILE)).unwrap_or_default();
+        self.stop_gently(|node| node.is_running() && node.process.is_some_and(|it| told.contains(&it)))
     }
 
     pub fn restart(&self, name: &str) -> Result<()> {
@@ -133,6 +141,9 @@ impl Machine {
         ] {
             let processes: Vec<Process> = wave.iter().filter_map(|node| node.process).collect();
             let signal_all = |signal| processes.iter().for_each(|process| process.signal(signal));
+            if !processes.is_empty() {
+                _ = std::fs::write(self.dir.join(STOPPING_FILE), serde_json::to_vec(&processes)?);
+            }
             signal_all(Signal::TERM);
             signal_all(Signal::CONT);
             if !Process::all_end(&processes, grace) {
