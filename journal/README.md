@@ -151,43 +151,50 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 **Open**
 
 - [booking_ignores_memory](bugs/booking_ignores_memory.md): A booking is confirmed with no check of workers' memory
-- [closed_files_locks_stay_counted](bugs/closed_files_locks_stay_counted.md): An open file's locks still count once it is closed
+- [busy_worker_hides_a_timeout](bugs/busy_worker_hides_a_timeout.md): A busy worker reported a real timeout as `OutcomeUnknown`
+- [clones_share_their_users_quotas](bugs/clones_share_their_users_quotas.md): One clone can use up its siblings' timers
+- [closed_files_locks_stay_counted](bugs/closed_files_locks_stay_counted.md): An open file's locks still counted once it was closed
+- [deploy_puts_java_without_its_jar_live](bugs/deploy_puts_java_without_its_jar_live.md): A Java handler that can't be loaded went live
 - [deploy_refuses_stamped_source](bugs/deploy_refuses_stamped_source.md): A generated TypeScript source that holds the time is always refused
 - [devices_are_shared_without_root](bugs/devices_are_shared_without_root.md): Without root, a lock on a device reaches other tenants
 - [disguised_pinned_pages_pass_the_limit](bugs/disguised_pinned_pages_pass_the_limit.md): Pinned TCP pages that look like traffic pass a function's limit
-- [earlier_alias_move_beats_later_one](bugs/earlier_alias_move_beats_later_one.md): Of two overlapping alias moves, the earlier stands
 - [fetched_seed_repeats_in_clones](bugs/fetched_seed_repeats_in_clones.md): A seed that can't be told from a setting repeats in clones
 - [frozen_machine_exceeds_limit](bugs/frozen_machine_exceeds_limit.md): A machine that is frozen with its clock can take a function over its limit
 - [frozen_owner_serves_old_configuration](bugs/frozen_owner_serves_old_configuration.md): An owner that is frozen with its clock can answer from old configuration
-- [frozen_workers_caller_is_failed_early](bugs/frozen_workers_caller_is_failed_early.md): A worker that is paused for over 15 s loses results that are within their leases
-- [group_silently_lacks_former_writers_lines](bugs/group_silently_lacks_former_writers_lines.md): Open: a log group lacks a former writer's lines once another function writes to it
-- [image_loses_linked_folders](bugs/image_loses_linked_folders.md): An image silently lost a linked `/etc` or `/opt/extensions`, and sparse files
-- [install_scripts_lack_hidden_files](bugs/install_scripts_lack_hidden_files.md): A project's install script can't run a hidden file
-- [kafka_batch_overlaps_its_repeat](bugs/kafka_batch_overlaps_its_repeat.md): After a dispatcher is lost, a Kafka batch may overlap its own repeat
+- [kafka_batch_overlaps_its_repeat](bugs/kafka_batch_overlaps_its_repeat.md): After a dispatcher was lost, a Kafka batch could overlap its own repeat
 - [kafka_record_holds_up_its_partition](bugs/kafka_record_holds_up_its_partition.md): A Kafka record that always fails, or is too large for an invoke, holds up its partition
 - [kill_by_another_program_is_blamed_on_function](bugs/kill_by_another_program_is_blamed_on_function.md): A run that another program kills can count as the function's failure
-- [latest_skips_start_of_recreated_topic](bugs/latest_skips_start_of_recreated_topic.md): A `LATEST` mapping skips the start of a topic that was made anew while it was not polling
+- [large_events_never_run_on_slow_link](bugs/large_events_never_run_on_slow_link.md): Large events never ran on a slow link, and were sent again without end
+- [large_images_take_all_loads](bugs/large_images_take_all_loads.md): Five tenants' large images took all of a small worker's loads
+- [latest_skips_start_of_recreated_topic](bugs/latest_skips_start_of_recreated_topic.md): A `LATEST` mapping skipped the start of a topic that was made anew while it was not polling
+- [limits_that_are_only_sampled](bugs/limits_that_are_only_sampled.md): Some of a sandbox's limits are only sampled
 - [load_that_looks_like_a_cut_moves_a_partition](bugs/load_that_looks_like_a_cut_moves_a_partition.md): Load that looks like a cut can keep a partition moving
-- [log_groups_retention_is_not_stored](bugs/log_groups_retention_is_not_stored.md): Open: a log group's retention and deletion don't change what is stored
-- [long_calls_outlast_the_freeze](bugs/long_calls_outlast_the_freeze.md): On older kernels, long system calls outlast a kill
+- [long_calls_outlast_the_freeze](bugs/long_calls_outlast_the_freeze.md): Long system calls outlast the freeze
 - [long_chain_is_stopped_early](bugs/long_chain_is_stopped_early.md): A chain through over 1,000 functions can be stopped before any has run 16 times
 - [long_runs_keep_borrowed_seats](bugs/long_runs_keep_borrowed_seats.md): Long runs keep a neighbour from its share of seats
-- [lost_segment_stops_log_migration](bugs/lost_segment_stops_log_migration.md): A lost segment stops the migration of 0.1.0's logs
 - [memory_is_overcommitted](bugs/memory_is_overcommitted.md): On a worker that has run out of memory, a tenant can still lose runs for another's growth
+- [metrics_and_internal_names_are_readable](bugs/metrics_and_internal_names_are_readable.md): Metrics need no key, and functions resolve internal names
 - [moving_tenant_gets_503](bugs/moving_tenant_gets_503.md): A tenant that is moving can get 503
-- [new_workers_waiting_counts_are_called_complete](bugs/new_workers_waiting_counts_are_called_complete.md): Open: no warning for a worker that has never reached a control node
+- [old_images_cannot_open_their_output](bugs/old_images_cannot_open_their_output.md): Images with an old glibc, or none, could not open `/dev/stdout`
+- [overrun_lease_kills_every_sandbox](bugs/overrun_lease_kills_every_sandbox.md): One overrun lease cost a worker every tenant's sandboxes
+- [priming_work_runs_in_clones](bugs/priming_work_runs_in_clones.md): Clones carried out work that priming had left
 - [read_locks_are_seen_by_other_tenants](bugs/read_locks_are_seen_by_other_tenants.md): A read lock on a runtime's file can be seen by another tenant
 - [refusals_take_no_turns](bugs/refusals_take_no_turns.md): Refusing one tenant on thousands of connections can fail others
 - [restarted_worker_waits_for_etcd](bugs/restarted_worker_waits_for_etcd.md): A worker that restarts while etcd is down is not admitted
+- [run_begins_after_its_caller_was_answered](bugs/run_begins_after_its_caller_was_answered.md): A run began seconds after its caller was answered
+- [script_sets_cookies_for_other_urls](bugs/script_sets_cookies_for_other_urls.md): A script on one tenant's URL can set cookies for another's
 - [several_hogs_leave_little_disk](bugs/several_hogs_leave_little_disk.md): Several tenants' long runs can leave a neighbour less than its share of the disk for code
 - [signal_interrupts_static_programs](bugs/signal_interrupts_static_programs.md): In a static program, a signal can interrupt a call that does not wait
+- [signed_request_can_be_replayed](bugs/signed_request_can_be_replayed.md): A signed request can be replayed for five minutes
 - [small_differences_of_clones](bugs/small_differences_of_clones.md): Small differences between clones and fresh processes
 - [starved_machine_fails_invokes](bugs/starved_machine_fails_invokes.md): On a starved machine, invokes fail and answers come late
+- [stolen_nodes_reach_too_far](bugs/stolen_nodes_reach_too_far.md): A node that is broken into reaches further than its work needs
 - [stopped_frontend_answers_late](bugs/stopped_frontend_answers_late.md): A front-end that is stopped answers only when it wakes
-- [stopping_frontends_pause_times_out_functions](bugs/stopping_frontends_pause_times_out_functions.md): A front-end that is paused as it stops still times functions out
+- [streamed_body_is_read_as_a_response](bugs/streamed_body_is_read_as_a_response.md): A streamed document was obeyed as a response
 - [takeover_waits_for_neighbours_backlog](bugs/takeover_waits_for_neighbours_backlog.md): After a takeover, queued events wait for a neighbour's backlog to be read
+- [two_members_cannot_start_alone](bugs/two_members_cannot_start_alone.md): Once two of three etcd members have stopped, two can't start again
 - [two_tenants_take_all_pids](bugs/two_tenants_take_all_pids.md): Tenants that grow in the same moment can take all of the pids that tenants share
-- [unrelated_role_cancels_second_run](bugs/unrelated_role_cancels_second_run.md): A change to any role cancels the second run of a function's call
+- [unknown_role_may_invoke_everything](bugs/unknown_role_may_invoke_everything.md): A mistyped role gave more rights than the right one
 - [url_is_public_without_permission](bugs/url_is_public_without_permission.md): A URL with `NONE` is public without the permission that Lambda needs
 - [vanished_host_holds_its_slots](bugs/vanished_host_holds_its_slots.md): A vanished host holds its slots until their timeouts
 
@@ -207,6 +214,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [brief_slowdown_fails_deploy](bugs/brief_slowdown_fails_deploy.md): A moment of `SlowDown` failed a deploy
 - [brief_sqs_error_reruns_whole_batch](bugs/brief_sqs_error_reruns_whole_batch.md): A brief SQS error made a whole batch run again
 - [brokers_old_disk_skips_new_records](bugs/brokers_old_disk_skips_new_records.md): New records were skipped after a partition's log was replaced
+- [bulk_edit_outgrows_a_transaction](bugs/bulk_edit_outgrows_a_transaction.md): Attaching bytecode, or activating versions, could outgrow a transaction
 - [burst_on_full_worker_loses_runs](bugs/burst_on_full_worker_loses_runs.md): A burst of cold starts lost runs on a worker that was full of idle sandboxes
 - [busy_mappings_dead_letter_unrun_messages](bugs/busy_mappings_dead_letter_unrun_messages.md): Beside an account's busy topics, its SQS messages were dead-lettered unrun
 - [busy_sandboxes_starve_their_tenants_next](bugs/busy_sandboxes_starve_their_tenants_next.md): A tenant's busy sandboxes starved the building of its next
@@ -214,6 +222,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [bytecode_bypasses_import_hook](bugs/bytecode_bypasses_import_hook.md): The platform's bytecode bypassed a loader that rewrites source
 - [cached_code_gets_503_in_outage](bugs/cached_code_gets_503_in_outage.md): With the bucket down, code that a worker had got 503
 - [cached_files_wedge_limited_worker](bugs/cached_files_wedge_limited_worker.md): A worker under a memory limit counted cached files as used
+- [calls_go_to_cut_off_frontend](bugs/calls_go_to_cut_off_frontend.md): Functions' calls stayed with a front-end that could not serve them
 - [canary_makes_old_version_run_twice](bugs/canary_makes_old_version_run_twice.md): A canary made the old version run twice
 - [cgroup_backlog_delays_restart](bugs/cgroup_backlog_delays_restart.md): On a crowded machine, vacated cgroups piled up and delayed a worker's restart
 - [change_fails_while_etcd_makes_room](bugs/change_fails_while_etcd_makes_room.md): A change failed while a full etcd was being recovered
@@ -233,6 +242,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [clones_repeat_worker_random](bugs/clones_repeat_worker_random.md): A Node `Worker` was cloned, and repeated its random values
 - [clones_resend_redis_commands](bugs/clones_resend_redis_commands.md): Clones sent a Redis command again
 - [closed_output_hides_error](bugs/closed_output_hides_error.md): A Python handler that had closed its output lost its exception
+- [cloudwatch_logs_answers_wrongly](bugs/cloudwatch_logs_answers_wrongly.md): Six wrong answers of CloudWatch Logs
 - [cold_start_outlasts_hidden_message](bugs/cold_start_outlasts_hidden_message.md): A cold start outlasted its message's visibility
 - [cold_start_waits_on_worker_without_stores](bugs/cold_start_waits_on_worker_without_stores.md): A cold start waited on a worker without stores until its time was up
 - [collection_and_restore_races](bugs/collection_and_restore_races.md): Three ways to lose code or a runtime, found by reading
@@ -242,8 +252,10 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [console_faults](bugs/console_faults.md): Seven faults of the console
 - [controls_orderly_restart_fails_changes](bugs/controls_orderly_restart_fails_changes.md): A control node's orderly restart failed the changes under way
 - [core_limit_can_be_lowered](bugs/core_limit_can_be_lowered.md): A function could lower its limit on core dumps
+- [cpu_share_test_needed_a_fast_client](bugs/cpu_share_test_needed_a_fast_client.md): The test of control's CPU shares needed a fast client
 - [custom_runtime_reused_before_it_is_ready](bugs/custom_runtime_reused_before_it_is_ready.md): A custom runtime was given an event before it had asked for one
 - [cut_off_dispatcher_deletes_by_old_filter](bugs/cut_off_dispatcher_deletes_by_old_filter.md): A dispatcher that was cut off from etcd deleted messages by a replaced filter
+- [cut_off_dispatcher_repeats_a_second_of_events](bugs/cut_off_dispatcher_repeats_a_second_of_events.md): A dispatcher that was cut off from the stores had a second of events run twice
 - [cut_off_frontend_denies_new_functions_secret](bugs/cut_off_frontend_denies_new_functions_secret.md): A front-end that was behind denied a new function its secret
 - [cut_off_frontend_fails_others_functions](bugs/cut_off_frontend_fails_others_functions.md): One front-end that was cut off failed functions that the others could serve
 - [cut_off_frontend_keeps_url_settings](bugs/cut_off_frontend_keeps_url_settings.md): A front-end that was cut off from etcd served a URL by its old settings
@@ -272,7 +284,6 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [deploy_key_blocks_others_log](bugs/deploy_key_blocks_others_log.md): A deploy key blocked reads of another function's log
 - [deploy_packs_what_git_ignores](bugs/deploy_packs_what_git_ignores.md): `deploy` packed files that git ignores
 - [deploy_puts_broken_code_live](bugs/deploy_puts_broken_code_live.md): `deploy` put code live whose import failed
-- [deploy_puts_java_without_its_jar_live](bugs/deploy_puts_java_without_its_jar_live.md): A Java handler that can't be loaded went live
 - [deploy_refuses_empty_yarn_workspace](bugs/deploy_refuses_empty_yarn_workspace.md): `deploy` refused a Yarn workspace that has no dependencies
 - [deploy_refuses_locks_that_agree](bugs/deploy_refuses_locks_that_agree.md): Locks that agree were refused
 - [deploy_serves_private_code_publicly](bugs/deploy_serves_private_code_publicly.md): `deploy` served code that was meant for signed requests to anybody
@@ -293,6 +304,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [drained_zone_gets_a_partition_again](bugs/drained_zone_gets_a_partition_again.md): Hand-overs gave a drained zone a partition again
 - [draining_workers_cap_a_function_below_its_limit](bugs/draining_workers_cap_a_function_below_its_limit.md): A drain capped functions below their limits
 - [dropped_one_time_tick_leaves_no_trace](bugs/dropped_one_time_tick_leaves_no_trace.md): A dropped tick left no lasting trace
+- [earlier_alias_move_beats_later_one](bugs/earlier_alias_move_beats_later_one.md): Of two overlapping alias moves, the earlier stands
 - [early_signal_misses_a_wait_for_a_lock](bugs/early_signal_misses_a_wait_for_a_lock.md): A signal that comes as a wait for a lock begins did not end it
 - [eased_limits_on_refusals](bugs/eased_limits_on_refusals.md): Two tests had stopped bounding how long a refusal takes
 - [empty_files_use_up_inodes](bugs/empty_files_use_up_inodes.md): Empty files used up the inodes of a worker's disk
@@ -301,6 +313,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [etcd_scrub_reads_the_cache](bugs/etcd_scrub_reads_the_cache.md): etcd's scrub did not see decay on the disk, or a deleted database
 - [event_checks_take_no_turns](bugs/event_checks_take_no_turns.md): A flood of events could queue without bound at an owner
 - [event_outlives_its_maximum_age](bugs/event_outlives_its_maximum_age.md): After a change of dispatcher or a suspension, an event ran past its maximum age
+- [event_rate_is_kept_by_each_frontend](bugs/event_rate_is_kept_by_each_frontend.md): A tenant that used many front-ends got the sum of their rates of events
 - [event_that_outgrows_its_worker_runs_again](bugs/event_that_outgrows_its_worker_runs_again.md): An event that needed more memory than its worker has ran ten times
 - [expiring_key_makes_lasting_key](bugs/expiring_key_makes_lasting_key.md): An expiring key made a lasting one
 - [failed_deploy_hides_that_alias_moved](bugs/failed_deploy_hides_that_alias_moved.md): A failed deploy did not say that the alias had moved
@@ -318,6 +331,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [flipped_key_deletes_code](bugs/flipped_key_deletes_code.md): One flipped bit in one etcd member deleted a function's code
 - [flipped_revision_splits_etcd](bugs/flipped_revision_splits_etcd.md): A flipped revision made one etcd member skip a tenant's changes
 - [flood_outruns_log_trim](bugs/flood_outruns_log_trim.md): Logs that outran trimming pushed out other tenants' lines
+- [follow_ends_at_balancers_5xx](bugs/follow_ends_at_balancers_5xx.md): `logs --follow` ended at a load balancer's first error
 - [follow_ends_when_answer_is_cut](bugs/follow_ends_when_answer_is_cut.md): `logs --follow` ended when an answer broke off
 - [forged_exit_outlives_timeout](bugs/forged_exit_outlives_timeout.md): A forged exit let code outlive its timeout
 - [forward_token_misses_a_trim](bugs/forward_token_misses_a_trim.md): A forward token is not told that its next lines were trimmed
@@ -327,11 +341,15 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [frozen_frontend_blocks_uploads](bugs/frozen_frontend_blocks_uploads.md): A frozen front-end blocked uploads through the others
 - [frozen_gate_fills_etcd](bugs/frozen_gate_fills_etcd.md): A node that froze at etcd's gate stopped the two sound members
 - [frozen_worker_reported_as_timeout](bugs/frozen_worker_reported_as_timeout.md): A silent worker was reported as the function's timeout
+- [frozen_workers_caller_is_failed_early](bugs/frozen_workers_caller_is_failed_early.md): A worker that is paused for over 15 s loses results that are within their leases
 - [full_backlog_drops_ticks](bugs/full_backlog_drops_ticks.md): A full backlog dropped a tick after five seconds
 - [full_disk_on_one_worker_stops_cold_starts](bugs/full_disk_on_one_worker_stops_cold_starts.md): One full disk failed nearly every cold start
 - [full_disks_never_drain_with_destination](bugs/full_disks_never_drain_with_destination.md): Full stores never drained if the events had a destination
 - [full_worker_blames_sound_init](bugs/full_worker_blames_sound_init.md): An init that failed for want of the worker's memory was blamed on the function
 - [full_worker_breaks_sandboxs_output](bugs/full_worker_breaks_sandboxs_output.md): A moment without memory closed a sandbox's output for good
+- [function_is_told_wrong_log_group](bugs/function_is_told_wrong_log_group.md): A function was not told the log group that it had chosen
+- [go_deploy_drops_build_settings](bugs/go_deploy_drops_build_settings.md): A Go deploy dropped the user's build tags
+- [group_silently_lacks_former_writers_lines](bugs/group_silently_lacks_former_writers_lines.md): A log group lacked a former writer's lines once another function wrote to it
 - [guide_waits_for_alert_that_has_not_fired](bugs/guide_waits_for_alert_that_has_not_fired.md): The guide waited for an alert that had not fired yet
 - [half_cut_worker_starts_replaced_runtime](bugs/half_cut_worker_starts_replaced_runtime.md): A worker that is cut off in just the wrong way can start a replaced runtime
 - [half_read_store_leaves_event_in_doubt](bugs/half_read_store_leaves_event_in_doubt.md): An event did not run if the store that first showed it died half read
@@ -352,18 +370,22 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [idle_sandboxes_burn_cpu](bugs/idle_sandboxes_burn_cpu.md): A frozen sandbox kept the kernel sending probes
 - [idle_template_init_burns_cpu](bugs/idle_template_init_burns_cpu.md): An idle template kept its init busy
 - [idle_vanished_host_blocks_next_owner](bugs/idle_vanished_host_blocks_next_owner.md): A host that vanished without runs was charged by the next owner
+- [image_loses_linked_folders](bugs/image_loses_linked_folders.md): An image silently lost a linked `/etc` or `/opt/extensions`, and sparse files
 - [image_without_its_workdir_never_starts](bugs/image_without_its_workdir_never_starts.md): An image whose layers lack its `WORKDIR` never started
 - [indirect_clock_seeds_repeat](bugs/indirect_clock_seeds_repeat.md): A seed from something that follows the clock repeated in clones
 - [init_is_visible_on_old_kernels](bugs/init_is_visible_on_old_kernels.md): Before Linux 6.4, a sandbox could see that `/proc/1` exists
+- [install_scripts_lack_hidden_files](bugs/install_scripts_lack_hidden_files.md): A project's install script can't run a hidden file
 - [invoke_json_alters_numbers](bugs/invoke_json_alters_numbers.md): `invoke --json` altered numbers
 - [invoke_starts_after_its_answer](bugs/invoke_starts_after_its_answer.md): An invoke began after its caller had been answered
 - [ioredis_fails_in_clones](bugs/ioredis_fails_in_clones.md): `ioredis` failed in clones
 - [java_bootstrap_alters_settings](bugs/java_bootstrap_alters_settings.md): Java's start script altered the function's settings
 - [java_cannot_ask_for_free_space](bugs/java_cannot_ask_for_free_space.md): Java could not ask for free space
 - [java_deep_exception_is_lost](bugs/java_deep_exception_is_lost.md): A deep Java exception was reported as an exit
+- [kafka_differences_that_lose_nothing](bugs/kafka_differences_that_lose_nothing.md): Three ways of Kafka mappings that were listed as wrong answers
 - [kafka_header_bytes_are_unsigned](bugs/kafka_header_bytes_are_unsigned.md): Kafka's header bytes had the wrong sign
 - [kafka_refuses_ordinary_certificates](bugs/kafka_refuses_ordinary_certificates.md): Certificates from plain `openssl` commands were refused
 - [key_rotate_locks_tenant_out](bugs/key_rotate_locks_tenant_out.md): `key rotate` revoked the old key without having shown the new one
+- [killed_commands_cannot_be_repeated](bugs/killed_commands_cannot_be_repeated.md): Commands that were killed could not simply be run again
 - [killed_template_build_fails_version](bugs/killed_template_build_fails_version.md): A killed build failed a sound version
 - [killed_upload_leaves_file_for_ever](bugs/killed_upload_leaves_file_for_ever.md): A killed upload left its file for ever
 - [lambdas_sqs_policy_never_polls](bugs/lambdas_sqs_policy_never_polls.md): Nothing was polled with Lambda's usual SQS policy
@@ -375,6 +397,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [late_build_tools_are_not_checked](bugs/late_build_tools_are_not_checked.md): `deploy` did not check a tool that a build asks for as it runs
 - [late_bytecode_drops_templates](bugs/late_bytecode_drops_templates.md): Bytecode that came during a sale took its templates away
 - [late_role_misses_functions](bugs/late_role_misses_functions.md): A role that was created late reached only 32 functions
+- [late_run_causes_429_after_its_timeout](bugs/late_run_causes_429_after_its_timeout.md): A client got 429 for a run that it had been told was over
+- [latest_goes_by_timestamps_without_brokers](bugs/latest_goes_by_timestamps_without_brokers.md): `LATEST` went by timestamps if the brokers could not be asked at its creation
 - [latest_skips_new_records](bugs/latest_skips_new_records.md): Kafka's `LATEST` skipped new records with old timestamps
 - [latest_skips_records_if_one_broker_is_silent](bugs/latest_skips_records_if_one_broker_is_silent.md): `LATEST` went wrong beside a silent broker, or in a group with some offsets
 - [limit_falls_below_provisioned](bugs/limit_falls_below_provisioned.md): `tenant limit` went below what is provisioned
@@ -383,6 +407,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [listed_name_finds_no_dead_letters](bugs/listed_name_finds_no_dead_letters.md): Dead letters were not found by the name under which they were listed
 - [listing_roles_bloats_control](bugs/listing_roles_bloats_control.md): One ListRoles took 337 MB
 - [listing_secrets_stops_control](bugs/listing_secrets_stops_control.md): ListSecrets stopped a control node for all tenants
+- [log_groups_retention_is_not_stored](bugs/log_groups_retention_is_not_stored.md): A log group's retention and deletion didn't change what was stored
 - [log_pages_overlap_in_time](bugs/log_pages_overlap_in_time.md): A log's lines stepped back in time between two pages
 - [log_pages_repeat_lines_after_a_stall](bugs/log_pages_repeat_lines_after_a_stall.md): After the stores had stalled, paging through a log gave lines twice
 - [log_pattern_with_star_finds_nothing](bugs/log_pattern_with_star_finds_nothing.md): Valid log patterns silently found nothing
@@ -399,12 +424,15 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [lost_control_hangs_changes](bugs/lost_control_hangs_changes.md): One lost control machine hung changes for 45 s
 - [lost_dispatcher_doubles_maximum_concurrency](bugs/lost_dispatcher_doubles_maximum_concurrency.md): A lost dispatcher's runs did not count against `MaximumConcurrency`
 - [lost_frontend_times_out_healthy_functions](bugs/lost_frontend_times_out_healthy_functions.md): One lost or paused front-end timed out functions that the others served
+- [lost_link_repeats_running_event](bugs/lost_link_repeats_running_event.md): An event started again beside its own healthy run
 - [lost_manifest_stops_history_for_good](bugs/lost_manifest_stops_history_for_good.md): A lost manifest stopped a shard's history for good
 - [lost_page_passes_gate](bugs/lost_page_passes_gate.md): A write that one etcd disk dropped deleted a layer's code
+- [lost_segment_stops_log_migration](bugs/lost_segment_stops_log_migration.md): A lost segment stopped the migration of 0.1.0's logs
 - [lost_stream_is_not_counted](bugs/lost_stream_is_not_counted.md): A stream that the platform lost was not counted or logged
 - [lowered_retries_still_retry](bugs/lowered_retries_still_retry.md): An event was retried after its retries had been turned off
 - [machines_oom_kill_is_blamed_on_function](bugs/machines_oom_kill_is_blamed_on_function.md): A kill by the machine was blamed on the function
 - [many_logs_are_cut_below_their_floor](bugs/many_logs_are_cut_below_their_floor.md): With very many tenants, logs were cut below the 256 KiB that they are promised
+- [many_tenants_fill_the_catalog](bugs/many_tenants_fill_the_catalog.md): Enough tenants at their bounds left no room in the catalog
 - [migrations_of_one_zip_overlap](bugs/migrations_of_one_zip_overlap.md): Two control nodes could migrate one zip at once
 - [more_seeds_repeat_in_clones](bugs/more_seeds_repeat_in_clones.md): Seeds from seven more routes repeated in clones
 - [moved_hosts_let_one_zone_stop_partition](bugs/moved_hosts_let_one_zone_stop_partition.md): Moves, drains and new tenants were not checked against the live layout
@@ -415,7 +443,9 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [neighbours_clones_get_busy_tenant_penalized](bugs/neighbours_clones_get_busy_tenant_penalized.md): Any tenant could bring the CPU penalty down on another
 - [new_destination_gets_no_record](bugs/new_destination_gets_no_record.md): A destination that had been acknowledged got no record
 - [new_rate_rule_loses_first_tick](bugs/new_rate_rule_loses_first_tick.md): A new `rate()` rule showed a first run that never happened
+- [new_syntax_is_lost_on_rollback](bugs/new_syntax_is_lost_on_rollback.md): A schedule or filter that 0.3.0 can't read was accepted before an upgrade was finished
 - [new_tenant_put_in_empty_partition](bugs/new_tenant_put_in_empty_partition.md): New tenants were put into a partition without hosts
+- [new_workers_waiting_counts_are_called_complete](bugs/new_workers_waiting_counts_are_called_complete.md): No warning for a worker that had never reached a control node
 - [no_alert_for_unrepaired_etcd](bugs/no_alert_for_unrepaired_etcd.md): No alert for an etcd member that stayed damaged, or was not being scrubbed
 - [no_content_breaks_http2](bugs/no_content_breaks_http2.md): A 204 with a body broke HTTP/2
 - [no_page_when_every_frontend_is_down](bugs/no_page_when_every_frontend_is_down.md): Nobody was paged when every front-end was down
@@ -440,11 +470,12 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [old_disk_bills_runs_twice](bugs/old_disk_bills_runs_twice.md): A worker's old disk billed runs twice
 - [old_disk_with_bootstrap_permit_votes](bugs/old_disk_with_bootstrap_permit_votes.md): An etcd disk from the day of installation voted
 - [old_machine_evicts_its_replacement](bugs/old_machine_evicts_its_replacement.md): A machine that had been replaced removed its replacement from etcd
+- [old_offset_is_committed_into_recreated_topic](bugs/old_offset_is_committed_into_recreated_topic.md): A mapping went on from its old offset in a topic that was made anew
 - [old_oom_kill_is_blamed_for_later_death](bugs/old_oom_kill_is_blamed_for_later_death.md): An old OOM kill was blamed for a later death
 - [older_release_restores_newer_backup_wrongly](bugs/older_release_restores_newer_backup_wrongly.md): An older release restored a newer backup wrongly
 - [one_tenant_erases_all_logs](bugs/one_tenant_erases_all_logs.md): One tenant's log pushed out everyone else's
+- [operations_were_known_by_their_verbs](bugs/operations_were_known_by_their_verbs.md): Five places guessed what a call does
 - [orderly_down_dead_letters_waiting_messages](bugs/orderly_down_dead_letters_waiting_messages.md): `down`, or a second at concurrency 0, dead-lettered waiting messages
-- [overrun_lease_kills_every_sandbox](bugs/overrun_lease_kills_every_sandbox.md): One overrun lease cost a worker every tenant's sandboxes
 - [own_generator_repeats_unwarned](bugs/own_generator_repeats_unwarned.md): A generator of the function's own repeated in clones
 - [parallel_uploads_are_refused](bugs/parallel_uploads_are_refused.md): Uploads at the same moment were refused when the stores' disks fell behind
 - [partial_ofd_lock_is_refused](bugs/partial_ofd_lock_is_refused.md): An open file could not lock part of itself
@@ -463,7 +494,6 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [policy_changed_under_a_run](bugs/policy_changed_under_a_run.md): Event settings that changed during a run were ignored when it ended
 - [preloaded_code_repeats_ids](bugs/preloaded_code_repeats_ids.md): Code that Node preloaded repeated its IDs in clones
 - [priming_keeps_a_seed](bugs/priming_keeps_a_seed.md): A seed that a priming call kept repeated in clones
-- [priming_work_runs_in_clones](bugs/priming_work_runs_in_clones.md): Clones carried out work that priming had left
 - [provisioned_sandboxes_are_ready_but_unusable](bugs/provisioned_sandboxes_are_ready_but_unusable.md): Provisioned sandboxes were `READY`, but could not be used
 - [provisioned_sandboxes_counted_twice](bugs/provisioned_sandboxes_counted_twice.md): Two configurations counted the same provisioned sandboxes
 - [publish_returns_failed_version](bugs/publish_returns_failed_version.md): PublishVersion returned a failed version with another hash
@@ -482,6 +512,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [recount_revokes_neighbours_leases](bugs/recount_revokes_neighbours_leases.md): One tenant's recount revoked another's leases
 - [recreated_function_reuses_versions](bugs/recreated_function_reuses_versions.md): A function used the version numbers of its deleted namesake
 - [recurring_booking_is_unchecked_after_200_steps](bugs/recurring_booking_is_unchecked_after_200_steps.md): Forecasts that were cut off or stale let booked seats be taken
+- [recurring_bookings_collide_beyond_their_forecasts](bugs/recurring_bookings_collide_beyond_their_forecasts.md): Two recurring bookings were compared for only 200 steps
 - [refill_reads_every_log_nine_times](bugs/refill_reads_every_log_nine_times.md): Refilling a store took longer and longer, and over a minute on a starved machine
 - [rejoin_leaves_one_etcd_disk](bugs/rejoin_leaves_one_etcd_disk.md): A crash during a rejoin, with one disk lost, stopped etcd for good
 - [rejoined_etcd_is_ready_too_early](bugs/rejoined_etcd_is_ready_too_early.md): An etcd member that had rejoined said that it was ready before it served clients
@@ -492,6 +523,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [repeated_request_for_an_event_is_refused](bugs/repeated_request_for_an_event_is_refused.md): A runtime that asked again for its next event was refused
 - [repeated_restore_reports_failure](bugs/repeated_restore_reports_failure.md): A finished restore failed when it was repeated
 - [repeated_restore_undoes_changes](bugs/repeated_restore_undoes_changes.md): Repeating a restore undid acknowledged changes
+- [report_of_failure_is_ignored_after_change](bugs/report_of_failure_is_ignored_after_change.md): A message that its run reported as failed was deleted
 - [reservation_dead_letters_unrun_messages](bugs/reservation_dead_letters_unrun_messages.md): An unrelated reservation dead-lettered messages that never ran
 - [reservations_escape_account_limit](bugs/reservations_escape_account_limit.md): An account with a limit of 5 had 40 runs at once
 - [reserving_a_busy_function_throttles_the_others](bugs/reserving_a_busy_function_throttles_the_others.md): Reserving for a busy function gave the tenant's others a false 429
@@ -517,9 +549,10 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [rolled_back_version_keeps_its_sandboxes](bugs/rolled_back_version_keeps_its_sandboxes.md): A version that was rolled back from kept its sandboxes
 - [rolling_restart_spreads_etcd_damage](bugs/rolling_restart_spreads_etcd_damage.md): Restarting etcd's members in turn spread the leader's damage to all three
 - [rot_under_the_cache_is_never_mended](bugs/rot_under_the_cache_is_never_mended.md): Damage beneath the page cache was found for ever and never mended
-- [run_begins_after_its_caller_was_answered](bugs/run_begins_after_its_caller_was_answered.md): A run began seconds after its caller was answered
 - [running_code_outgrows_the_disk](bugs/running_code_outgrows_the_disk.md): Code that long runs kept outgrew a disk of twice the cache
 - [running_store_drops_events_unnoticed](bugs/running_store_drops_events_unnoticed.md): A running store dropped events, and nobody noticed
+- [rust_deploy_ships_another_projects_program](bugs/rust_deploy_ships_another_projects_program.md): A Rust deploy put another project's program live
+- [rust_deploy_ships_stale_build](bugs/rust_deploy_ships_stale_build.md): A Rust deploy shipped the build before it
 - [rust_project_with_library_cannot_deploy](bugs/rust_project_with_library_cannot_deploy.md): A Rust project with a library could not be deployed
 - [same_zip_does_not_mend_lost_code](bugs/same_zip_does_not_mend_lost_code.md): Deploying again did not mend lost code
 - [sandbox_outlives_its_keep_alive](bugs/sandbox_outlives_its_keep_alive.md): Sandboxes outlived their keep-alive
@@ -541,6 +574,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [sleeping_runs_take_neighbours_cpu](bugs/sleeping_runs_take_neighbours_cpu.md): Runs that only slept took a neighbour's CPU
 - [slow_cgroup_lock_kills_every_sandbox](bugs/slow_cgroup_lock_kills_every_sandbox.md): One timeout behind a busy cgroup lock killed every sandbox
 - [slow_clock_expires_fresh_event](bugs/slow_clock_expires_fresh_event.md): A front-end's slow clock made a fresh event expire
+- [slow_payload_loses_its_lease](bugs/slow_payload_loses_its_lease.md): An invoke whose payload took over 2 s to reach its worker never ran
 - [slow_pull_keeps_old_keys_limits](bugs/slow_pull_keeps_old_keys_limits.md): The tenant's image kept a limited key's bounds after a slow pull
 - [slow_restore_loses_code](bugs/slow_restore_loses_code.md): A slow restore reported success with code missing
 - [slow_trim_deletes_newer_lines](bugs/slow_trim_deletes_newer_lines.md): On a slow store, trimming deleted a log's newer lines and kept older ones
@@ -562,18 +596,20 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [stolen_frontend_writes_code](bugs/stolen_frontend_writes_code.md): A front-end that had been broken into could have a store write to any subject
 - [stolen_worker_erases_logs](bugs/stolen_worker_erases_logs.md): A worker that was broken into could erase everyone's logs
 - [stolen_worker_fills_log_store](bugs/stolen_worker_fills_log_store.md): A worker that has been broken into can keep the log store full
+- [stolen_worker_presents_false_hosts](bugs/stolen_worker_presents_false_hosts.md): A worker that was broken into could present hosts that it was not given
 - [stop_on_full_disk_loses_logs_and_usage](bugs/stop_on_full_disk_loses_logs_and_usage.md): A clean stop on a full disk lost lines and counts
 - [stopped_worker_blocks_next_owner](bugs/stopped_worker_blocks_next_owner.md): A worker that was stopped in the ordinary way blocked functions after the next takeover
 - [stopped_worker_fails_a_finished_event](bugs/stopped_worker_fails_a_finished_event.md): A stopped worker failed an event that had finished
 - [stopped_worker_gives_up_unseen_event](bugs/stopped_worker_gives_up_unseen_event.md): A stopped worker gave up an event that no handler saw
+- [stopping_frontends_pause_times_out_functions](bugs/stopping_frontends_pause_times_out_functions.md): A front-end that is paused as it stops still times functions out
 - [store_disk_grew_in_the_audit](bugs/store_disk_grew_in_the_audit.md): A store's disk grew all through the hour's audit
 - [stored_events_are_not_sealed](bugs/stored_events_are_not_sealed.md): Stored events were not sealed
 - [stranger_chooses_urls_host](bugs/stranger_chooses_urls_host.md): A stranger could choose the host that a handler was told
 - [stranger_spends_url_owners_share](bugs/stranger_spends_url_owners_share.md): A caller of a public URL could use up its owner's memory
 - [stranger_without_key_refuses_everyone](bugs/stranger_without_key_refuses_everyone.md): A stranger with no key could make a front-end refuse every tenant
-- [streamed_body_is_read_as_a_response](bugs/streamed_body_is_read_as_a_response.md): A streamed document was obeyed as a response
 - [stuck_partition_is_shown_as_ok](bugs/stuck_partition_is_shown_as_ok.md): 5,001 stuck records were shown as `OK`, with a lag of 1
 - [successor_never_calls_again](bugs/successor_never_calls_again.md): A new owner whose call was lost never called again
+- [successor_queues_a_tick_again](bugs/successor_queues_a_tick_again.md): A dispatcher's successor queued a tick that was already in the log
 - [survivor_of_restore_deletes_code](bugs/survivor_of_restore_deletes_code.md): A control node that slept through a restore deleted new code
 - [suspended_function_reads_secrets](bugs/suspended_function_reads_secrets.md): A suspension, or a withdrawn right, did not hold for a function's calls
 - [suspension_fails_pull_for_good](bugs/suspension_fails_pull_for_good.md): A suspension, or one error of a registry, failed a sound image for good
@@ -585,10 +621,12 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [throttling_bucket_loses_log_lines](bugs/throttling_bucket_loses_log_lines.md): Log lines were confirmed and never stored
 - [timeout_test_assumed_no_stall](bugs/timeout_test_assumed_no_stall.md): A test of timeouts assumed that its thread never stalls
 - [topic_takes_all_concurrency](bugs/topic_takes_all_concurrency.md): A topic took all of an account's concurrency
+- [trial_misses_custom_log_group](bugs/trial_misses_custom_log_group.md): `deploy` missed a failed init in a log group of the function's own
 - [trial_tenant_deletes_code_before_restore](bugs/trial_tenant_deletes_code_before_restore.md): One trial tenant had all the old tenants' code deleted
 - [trim_after_repair_deletes_newest](bugs/trim_after_repair_deletes_newest.md): After a repair, trimming deleted a log's newest lines and kept its oldest
 - [trim_between_pages_is_silent](bugs/trim_between_pages_is_silent.md): A trim between two pages left a hole in a read, and nothing said so
 - [trust_conditions_are_ignored](bugs/trust_conditions_are_ignored.md): A trust policy's conditions were ignored
+- [trust_peer_guide_fails_with_five](bugs/trust_peer_guide_fails_with_five.md): The guide's `trust-peer` did not bring five members back
 - [trust_peer_leaves_nodes_on_lost_history](bugs/trust_peer_leaves_nodes_on_lost_history.md): After etcd was set back, nodes answered from changes that were gone
 - [trust_peer_refuses_deadly_disk](bugs/trust_peer_refuses_deadly_disk.md): `trust-peer` refused a disk that etcd dies of, and advised `trust-disk`
 - [two_functions_provisioned_sandboxes_share_one_allowance](bugs/two_functions_provisioned_sandboxes_share_one_allowance.md): Two functions' provisioned sandboxes were `READY`, but could not be used together
@@ -599,11 +637,11 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [unaccepted_connections_escape_memory_limit](bugs/unaccepted_connections_escape_memory_limit.md): Unaccepted connections escaped the memory limit
 - [unfinished_python_line_is_lost](bugs/unfinished_python_line_is_lost.md): Python's output that lacks a line break is lost if its run times out or dies
 - [unfinished_uploads_refuse_everyone](bugs/unfinished_uploads_refuse_everyone.md): One address's small unfinished uploads made a front-end refuse every tenant
-- [unknown_role_may_invoke_everything](bugs/unknown_role_may_invoke_everything.md): A mistyped role gave more rights than the right one
 - [unpacking_takes_uncounted_memory](bugs/unpacking_takes_uncounted_memory.md): Unpacking zips of many files takes memory that is charged to no tenant
 - [unreachable_worker_fails_invokes_beside_a_free_one](bugs/unreachable_worker_fails_invokes_beside_a_free_one.md): A worker that the front-end could not reach kept getting leases
 - [unread_pages_shut_public_urls](bugs/unread_pages_shut_public_urls.md): A dozen addresses could shut public URLs' larger pages
 - [unread_results_refuse_everyone](bugs/unread_results_refuse_everyone.md): One tenant's unread results made a front-end refuse every tenant
+- [unrelated_role_cancels_second_run](bugs/unrelated_role_cancels_second_run.md): A change to any role cancels the second run of a function's call
 - [unsent_lease_blocks_function](bugs/unsent_lease_blocks_function.md): A lease that was never sent blocked its function
 - [unsigned_headers_bloat_frontend](bugs/unsigned_headers_bloat_frontend.md): Unsigned headers took twenty times the memory that they were charged
 - [untried_version_without_room_goes_live](bugs/untried_version_without_room_goes_live.md): A version that had no room for its template went live untried
@@ -613,6 +651,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [up_with_fewer_workers_never_serves](bugs/up_with_fewer_workers_never_serves.md): A cluster that was started with fewer workers never served
 - [upgrade_cannot_open_cluster_folder](bugs/upgrade_cannot_open_cluster_folder.md): A folder from 7415300 could not be opened
 - [upgrade_refuses_plain_http_and_succeeds](bugs/upgrade_refuses_plain_http_and_succeeds.md): An upgrade shut out every client of plain HTTP
+- [upgraded_sandbox_writes_to_wrong_log_group](bugs/upgraded_sandbox_writes_to_wrong_log_group.md): Sandboxes that were started during an upgrade wrote to the wrong log group
 - [url_body_sent_as_json_text](bugs/url_body_sent_as_json_text.md): A URL sent a result's JSON text as its body
 - [url_response_headers_bloat_frontend](bugs/url_response_headers_bloat_frontend.md): A URL's 16 KB of headers could become 15 MB, uncharged
 - [vacated_cgroups_outlast_the_load](bugs/vacated_cgroups_outlast_the_load.md): Vacated cgroups outlasted the load by minutes
