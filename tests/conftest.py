@@ -79,8 +79,8 @@ def suspend_the_tests_tenants():
 
 
 @pytest.fixture
-def own_cluster():
-    """Starts a cluster for this test alone, given more flags for `lanternfish up`."""
+def own_cluster(tmp_path):
+    """Starts a cluster for this test alone, given more flags for `lanternfish up`. It stops before `tmp_path` is removed."""
     yield from clusters()
 
 
@@ -112,7 +112,7 @@ def garage():
 
 
 @pytest.fixture
-def machines():
+def machines(tmp_path):
     """Several machines, told apart by their loopback addresses, and not yet configured."""
     machines = Machines(Path(tempfile.mkdtemp(prefix="machines-", dir=os.environ["LANTERNFISH_TEST_DIR"])))
     yield machines
