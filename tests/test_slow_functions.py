@@ -32,16 +32,9 @@ def test_a_sandbox_that_timed_out_is_replaced_before_the_next_invoke_asks(tenant
     def inits():
         return tenant.cli("logs", "sample").stdout.count("initialized")
 
-    def times_out():
-        before = eventually(inits)
-        overrun = tenant.invoke(event={"sleep_s": 60})
-        if not is_timeout(overrun):
-            eventually(lambda: "FunctionError" not in tenant.invoke().response)
-            return False
-        eventually(lambda: inits() > before)
-        return True
-
-    assert any(times_out() for _ in range(3))
+    before = eventually(inits)
+    assert tenant.invoke(event={"sleep_s": 60}).error["errorType"] == "Sandbox.Timedout"
+    eventually(lambda: inits() > before)
 
     assert tenant.invoke(event={"sleep_s": 1.5}).result != first
 
@@ -50,16 +43,7 @@ def test_a_timeout_with_a_large_heap_does_not_give_the_next_caller_a_429(tenant,
     deploy(tenant, Timeout=4, MemorySize=3008)
     client.put_function_concurrency(**SAMPLE, ReservedConcurrentExecutions=1)
 
-    def times_out():
+    for _ in range(2):
         overrun = tenant.invoke(event={"heap_mb": 2048, "sleep_s": 60})
         assert tenant.invoke().result
-        return is_timeout(overrun)
-
-    for _ in range(2):
-        assert any(times_out() for _ in range(3))
-
-
-def is_timeout(overrun):
-    """If a node stalls for the last 45 ms, the worker's word comes too late, and the scene must be set again."""
-    assert overrun.error["errorType"] in ("Sandbox.Timedout", "Lanternfish.OutcomeUnknown")
-    return overrun.error["errorType"] == "Sandbox.Timedout"
+        assert overrun.error["errorType"] == "Sandbox.Timedout"

@@ -28,7 +28,7 @@ A stale refusal, or an event that is accepted with a revoked key, needs only the
 **Fix:** Hosts' clocks show the freeze. Each heartbeat gives a time on the owner's clock at which the host's showed at most so much. If the next shows more than the owner's own
 time since allows, the owner discards its proof and its readings of all clocks. That can't happen while clocks run, so it costs no invoke.
 
-For the rest none is possible that keeps those invokes. What is frozen together can't tell the freeze from a brief silence of etcd and half the roster. To be
+The rest is a choice between promises: the third attempt keeps P21, and breaks P19 and P48 in commoner faults. No fix keeps all three. What is frozen together can't tell the freeze from a brief silence of etcd and half the roster. To be
 right after the first it must wait out the second. Today it rides out 2 s of that.
 
 **Test:** `an_owner_that_is_frozen_with_its_clock_serves_no_old_version` in `crates/proof/src/stories/fencing.rs`.

@@ -19,5 +19,5 @@ So an event declines up to four leases on workers that lack its payload. All 100
 
 **Cost:** A congested link still carries some payloads more than once. An event whose payload alone takes longer than its function's timeout and 2 s more is still sent again until the link is faster.
 
-**Still open:** A model testing this fix found that a backlog of smaller events is sent many times over. At 50 Mbit/s, 638 of 2,000 events of 60 kB ran in 51 s, for ten sends each. Of 70 kB, 1,430 ran, for two or three each.
+**Still open:** A model testing this fix found that a backlog of smaller events is sent many times over. At 50 Mbit/s, 638 of 2,000 events of 60 kB ran in 51 s, for ten sends each. Of 70 kB, 1,430 ran, for two or three each. Of 100 of 1 MB, its own run got 75 through in 46 s.
 By reading, payloads of up to 64 KiB queue on the link with no pacing, and arrive too late. None is lost. No fix was tried, and no test shows it.

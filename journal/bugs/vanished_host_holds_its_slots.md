@@ -14,7 +14,7 @@ frees the slots at once.
 
 **Tried:** Freeing a host's slots after 30 s of silence. The first test below then passes, but with the host cut off and not dead, the judge
 finds two runs under a limit of one. Killing runs when their host has had no owner for some time would be safe, but would cut runs short
-in an outage of placement, which is promised not to happen. Letting a starved owner go anyway [was measured](../hand-overs.md): ten small functions that had worked all got errors.
+in an outage of placement, which was then promised not to happen. Lease terms now do so after 20 s. Letting a starved owner go anyway [was measured](../hand-overs.md): ten small functions that had worked all got errors.
 An owner that is lost together with the host can tell its successor nothing, unless every lease costs a write. One that outlives the host could
 record that host's leases, which would spare other tenants' allowances and let a starved owner go. That was not built: it needs a record of
 up to 400 runs for each silent host, and another way of charging them, for a second fault within one run's timeout.
