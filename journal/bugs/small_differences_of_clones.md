@@ -19,6 +19,7 @@
 | Some of Node's functions are proxies, and some have no name in a trace | Open. An import may have kept the proxy, and would then compare it with the original. V8 infers those names only when it compiles lazily |
 | A Node handler failed if it threw after calling back. Before Node 24, Lambda takes its first answer | Fixed, in fresh processes too. The error is logged |
 | A Node handler fails if it throws `null`, or can never settle. Before Node 24, Lambda reports success | Open, in fresh processes too. Such a handler has given no answer, so no rule can both follow Lambda and never report success for a run that did not finish |
+| The timeout includes a cold start, where Lambda's does not | Open, in fresh processes too. A handler that needs all of its timeout after a cold start can't also be answered within that timeout, which is promised |
 
 No fix was built for the open rows. Their reasons come from reading. The variable could go if a descriptor carried the mode.
 
