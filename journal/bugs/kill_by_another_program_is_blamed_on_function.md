@@ -22,7 +22,7 @@ Open for a runtime that is killed alone, and for `SnapStart` clones before Linux
 
 **Test:** `a_killed_run_is_the_platforms_failure_unless_its_tenant_could_have_killed_it`, which kills whole cgroups again, and `test_a_kill_that_reaches_the_runtime_before_init_is_not_the_functions_error`.
 
-**Cost:** A function that kills itself with `SIGKILL` gets its error 250 ms later.
+**Cost:** A function that kills itself with `SIGKILL` gets its error 250 ms later. By reading, a hostile `SnapStart` template that gets its own init killed for memory takes its clones along, and their events are then tried again. A default template that leaves its watch could already do that.
 
 ## The rest
 
