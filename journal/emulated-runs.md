@@ -86,6 +86,18 @@ Those took about five hours of one machine. `RESUME=1` is meant to continue such
   allows the cache 196,608. With a disk of 32 GB the unchanged test passed at e86cf685, as both.
 - **`a_steady_run_outlives_a_tenant_that_grows[quickly]` lost its steady run,** while the machine got about one of the host's cores. The kernel had killed only the hog's processes. The cause is not known. The test passed once after later changes to memory's grants.
 
+### After 0.3.0
+
+These ran as root, one or two at a time, on builds without LTO, while the host's load was 20 to 330. Each was started by `tests/vm/boot`, and not by `make test-vm`. No test failed, and no kernel locked up. No other part was run, and none as an ordinary user.
+
+| Code | Part | Result | Minutes |
+|---|---|---|---|
+| 2f9e8eed | `test_small_machine.py` | 26 passed and 2 skipped. That includes `a_steady_run...[quickly]` and the kernel's choice of a victim | 49 |
+| 2f9e8eed | `test_system_calls.py` | 72 passed and 3 skipped, and the neighbour's invokes never stopped | 4 |
+| 2f9e8eed | `test_stalling.py` | All 36 passed | 15 |
+| 2f9e8eed | `test_blame.py` | Stopped for the host's load, after 6 had passed | 7 |
+| Just before 4bc8f7db | `pids` | Both passed | 3 |
+
 ### Before that
 
 These parts ran on two to four cores each, and on builds from 29da862d to 4d999ea9. Only `units` and `pids` were started by `make test-vm` itself, and the rest by a script that picked tests.

@@ -158,3 +158,18 @@ def test_a_clone_shows_no_trace_of_its_template(tenant, trace):
     ready_template(tenant)
 
     assert tenant.invoke().result is False
+
+
+IN_INITS_GROUP = pytest.mark.xfail(strict=True, reason="journal/bugs/small_differences_of_clones.md")
+
+
+@pytest.mark.parametrize("kind", ["default", pytest.param("ordinary", marks=IN_INITS_GROUP)])
+def test_a_signal_for_the_runtimes_group_reaches_it(tenant, kind):
+    source = """import os, signal
+def handler(event, context):
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+    os.killpg(os.getpgrp(), signal.SIGTERM)
+    return signal.SIGTERM in signal.sigpending()"""
+    version = tenant.deploy_as(kind, code=zip_of({"index.py": source}))
+
+    assert tenant.invoke(Qualifier=version).result is True

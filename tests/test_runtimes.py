@@ -303,14 +303,17 @@ def handler(event, context): asyncio.run(asyncio.sleep(0)); asyncio.run(charge()
 
 
 def test_pythons_unfinished_line_is_logged_when_its_run_times_out(tenant):
-    """The tail comes only if the worker's verdict takes under 45 ms, so the sandbox crate's tests check that."""
+    """If the worker's verdict takes over 45 ms, the front-end answers by itself, and has no tail."""
     handler = "import time\ndef handler(step, _): step and (print('step', step, end='...'), time.sleep(600))"
     tenant.deploy(code=zip_of({"index.py": handler}), Timeout=3)
     # A cold start counts towards the timeout.
     eventually(lambda: tenant.http("POST", INVOKE, b"0").data == b"null")
 
-    assert tenant.invoke(event=3).error
+    answer = tenant.invoke(event=3, LogType="Tail")
 
+    if answer.error["errorType"] != "Lanternfish.OutcomeUnknown":
+        assert answer.error["errorType"] == "Sandbox.Timedout"
+        assert b"step 3..." in base64.b64decode(answer.response["LogResult"])
     eventually(lambda: "step 3..." in tenant.cli("logs", "sample").stdout)
 
 

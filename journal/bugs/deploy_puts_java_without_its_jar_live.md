@@ -16,8 +16,8 @@
 
 ## Open for images and added runtimes
 
-Those bring their own client. Until its first event, AWS's does the same for a handler that it could not load as for one that it could: it prints nothing, and asks for an event. So only an invoke tells them apart, and
-`deploy` may not run a sound handler on an event of its own making. That leaves changing the client. Both ways were tried on OpenJDK 17, with client 2.10.1, outside a sandbox.
+Those bring their own client. Until its first event, AWS's does the same for a handler that it could not load as for one that it could: it prints nothing, and asks for an event. An invoke tells them apart, but
+`deploy` may not run a sound handler on an event of its own making. A separate JVM that only loads the handler, or an agent that only the trial has, might do, and neither was tried. Two ways of changing the client were, on OpenJDK 17, with client 2.10.1, outside a sandbox.
 
 | Tried | Result |
 |---|---|

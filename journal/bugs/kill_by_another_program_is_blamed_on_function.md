@@ -26,7 +26,7 @@ Open for a runtime that is killed alone, and for `SnapStart` clones before Linux
 
 ## The rest
 
-A wait status does not say who sent a signal, and a tenant can signal its own runtime. So the worker sees the same in both cases, and must either blame the function for both, or let any tenant earn extra runs.
+A wait status does not say who sent a signal, and a tenant can signal its own runtime. So the worker now sees the same in both cases. That does not show that no fix is possible: the filter could let init see the tenant's own kills.
 `test_a_kill_of_the_runtime_alone_by_another_program_is_not_the_functions_error` is expected to fail. None of these was built.
 
 | Option | Why not |

@@ -10,7 +10,7 @@ Fixed where a kill ends such calls, as on Linux 7.3. Open where it does not.
 We had thought that a kill could not help. On Linux 7.3, 100 threads in such reads used under 20 ms more after `SIGKILL`, whether their buffer was private or shared.
 No older kernel was at hand. There `process_mrelease` might end reads into private memory, by making them fault, but it spares shared memory.
 
-**Test:** `test_a_sandbox_whose_system_calls_outlast_its_freeze_is_killed`, which failed before.
+**Test:** `test_a_sandbox_whose_system_calls_outlast_its_freeze_is_killed`, which failed before. It allows 1.8 s of CPU from the order to freeze on. With a whole core, that is about the first script's 0.3 cores from 2 to 4 s after the answer.
 
 **Cost:** Two more readings for each freeze. A function that leaves a read of gigabytes running has a cold start next.
 

@@ -132,8 +132,24 @@ def test_a_sandbox_whose_system_calls_outlast_its_freeze_is_killed(fresh):
     # On many cores the calls would be over before the freeze.
     os.sched_setaffinity(*function.pids(), {max(os.sched_getaffinity(0))})
 
+    name = Path(f"/proc/{function.pids()[0]}/cgroup").read_text().split("0::/")[1].strip()
+    cgroup = next(it for root in ("unified", ".") if (it := Path("/sys/fs/cgroup", root, name)).exists())
+    seconds_used = []
+
+    def has_ended():
+        """Notes its CPU time, once it has been told to freeze."""
+        try:
+            if (cgroup / "cgroup.freeze").read_text() == "1\n":
+                seconds_used.append(int((cgroup / "cpu.stat").read_text().split()[1]) / 1e6)
+            return "populated 0" in (cgroup / "cgroup.events").read_text()
+        except OSError:
+            return True
+
     function.got("leave_long_reads", 120)
 
+    eventually(has_ended)
+    # It is allowed half a second. The rest is for the worker's next look, and for dying.
+    assert max(seconds_used, default=0) - min(seconds_used, default=0) < 1.8
     function.until_marked_sandbox_is_gone()
     assert function.got("nothing")
 

@@ -90,10 +90,7 @@ pub(super) fn run(jail_config: &JailConfig, order: &SpawnRequest, init: &UnixStr
 /// figures of the sandbox's network follow, and its `/tmp`.
 fn enter_jail(jail_config: &JailConfig, order: &SpawnRequest) -> anyhow::Result<[OwnedFd; 7]> {
     let template = order.template.as_ref();
-    match template {
-        Some(cgroup) => cgroup.join_legacy()?,
-        None => join_leaderless_group().context("making a process group")?,
-    }
+    template.map_or(Ok(()), |cgroup| cgroup.join_legacy())?;
     // The sandbox's own /proc is read-only, so this process's files are written through the machine's.
     process::set_dumpable_behavior(DumpableBehavior::Dumpable)?;
     let proc = File::open("/proc/self")?;
@@ -131,15 +128,6 @@ fn enter_jail(jail_config: &JailConfig, order: &SpawnRequest) -> anyhow::Result<
     let calls =
         jail_config.filters.install_for_tenant(template.is_some()).context("filtering system calls")?;
     Ok([calls, name_server.into(), api.into(), platform.into(), sockstat, sock_diag, tmp])
-}
-
-/// As a clone has. Init's group can't be signalled by its number, since `kill` takes -1 for all other processes. And the leader of
-/// a group could not start a session.
-fn join_leaderless_group() -> io::Result<()> {
-    let leader = sys::fork(UnshareFlags::empty(), None, &[], || {})?;
-    process::setpgid(Some(leader), Some(leader))?;
-    process::setpgid(None, Some(leader))?;
-    Ok(process::waitpid(Some(leader), process::WaitOptions::empty()).map(drop)?)
 }
 
 fn set_limit(resource: Resource, limit: u64) -> rustix::io::Result<()> {

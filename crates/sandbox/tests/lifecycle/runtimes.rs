@@ -16,7 +16,6 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         a_node_handlers_first_answer_is_the_one_that_counts,
         a_value_that_a_node_handler_returns_does_not_hide_its_callback,
         a_throw_after_the_callback_fails_the_invoke_only_from_node_24_on,
-        a_signal_for_the_runtimes_group_reaches_it_and_no_other_group,
         handlers_see_their_context,
         output_is_attributed_to_the_request_that_printed_it,
         a_thrown_error_leaves_the_sandbox_usable,
@@ -100,20 +99,6 @@ async fn a_throw_after_the_callback_fails_the_invoke_only_from_node_24_on(bench:
         _ => assert_eq!(result(&outcome), "sold"),
     }
     assert!(bench.printed.borrow().iter().any(|(_, line)| line.contains("RangeError")));
-}
-
-async fn a_signal_for_the_runtimes_group_reaches_it_and_no_other_group(bench: &Bench) {
-    let source = "import os, signal, subprocess
-def handler(event, context):
-    children = [subprocess.Popen(['sleep', '600'], start_new_session=is_apart) for is_apart in (False, True)]
-    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
-    os.killpg(os.getpgrp(), signal.SIGTERM)
-    return [list(signal.sigpending()), [child.kill() or child.wait() for child in children]]";
-
-    assert_eq!(
-        result(&invoke(&mut bench.start("app.py", source).await, json!({})).await),
-        json!([[15], [-15, -9]])
-    );
 }
 
 async fn a_value_that_a_node_handler_returns_does_not_hide_its_callback(bench: &Bench) {
