@@ -254,9 +254,10 @@ def test_a_dead_letter_target_gets_the_event_or_is_refused(tenant):
     tenant.invoke(event={"order": 4242}, InvocationType="Event")
 
     eventually(lambda: "{'order': 4242}" in tenant.cli("logs", "failed").stdout)
-    other = {"OnFailure": {"Destination": tenant.deploy("other")["FunctionArn"]}}
-    with refused(400, "InvalidParameterValueException", "can't have both"):
-        tenant.client.put_function_event_invoke_config(**SAMPLE, DestinationConfig=other)
+    other = {"OnFailure": {"Destination": tenant.deploy("other", code=printer)["FunctionArn"]}}
+    tenant.client.put_function_event_invoke_config(**SAMPLE, MaximumRetryAttempts=0, DestinationConfig=other)
+    tenant.invoke(event={"order": 17}, InvocationType="Event")
+    eventually(lambda: all("{'order': 17}" in tenant.cli("logs", it).stdout for it in ("failed", "other")))
 
 
 def test_deleting_a_log_group_hides_its_lines_for_good(tenant):

@@ -66,3 +66,11 @@ def test_a_latest_mapping_with_no_stored_ends_reads_all_of_a_later_partition(ten
     tenant.client.update_event_source_mapping(UUID=uuid, Enabled=True)
 
     eventually(lambda: numbers(tenant) == [0])
+
+
+def test_a_second_failure_target_is_refused_while_it_might_get_nothing(tenant):
+    other = {"OnFailure": {"Destination": tenant.deploy("other")["FunctionArn"]}}
+    tenant.deploy("both", DeadLetterConfig={"TargetArn": arn(tenant, "mail")})
+
+    with refused(400, "InvalidParameterValueException", "can't have both"):
+        tenant.client.put_function_event_invoke_config(FunctionName="both", DestinationConfig=other)

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use event_log::{BacklogLimits, Failure, Progress, Record, Slot, Written};
 use event_source::{Delivery, Run, deliver, extending};
 use model::{
-    Answer, AuthContext, Cause, Ending, Event, EventTerms, FunctionId, Invocation, InvokeError, PartitionId,
-    ProtocolVersion, Qualifier, Target,
+    Answer, AuthContext, Cause, Ending, Event, EventPolicy, EventTerms, FunctionId, Invocation, InvokeError,
+    PartitionId, ProtocolVersion, Qualifier, Target,
 };
 use tokio::time::{sleep, timeout};
 
@@ -143,9 +143,13 @@ impl Delivery for LoggedEvent<'_> {
         let Self { attempt, terms, pass, .. } = self;
         let later = timeout(OWNER_TIMEOUT, attempt.terms_after(&answer, terms.partition, pass)).await;
         // Without those the function is gone, the tenant suspended, or the partition down.
-        let (policy, role) =
-            later.ok().flatten().map_or((terms.policy, terms.role), |it| (it.policy, it.role));
-        attempt.settle(&answer, &Terms { policy, role, ..terms }).await
+        let terms = match later.ok().flatten() {
+            Some(EventTerms { policy, role, dead_letter_target, .. }) => {
+                Terms { policy, role, dead_letter_target, ..terms }
+            }
+            None => terms,
+        };
+        attempt.settle(&answer, &terms).await
     }
 
     async fn release(self, error: InvokeError) -> End {
@@ -260,7 +264,12 @@ impl Attempt<'_> {
     async fn give_up(&self, progress: Progress, cause: Cause, terms: &Terms, answer: Option<&Answer>) -> End {
         if cause != Cause::RecursiveLoop && !self.is_superseded() {
             // If the record is refused, the dead letter still holds the event and its error.
-            _ = self.pass_on(terms, Report { failure: Some(cause), runs: progress.runs(), answer }).await;
+            let report = || Report { failure: Some(cause), runs: progress.runs(), answer };
+            _ = self.pass_on(terms, report()).await;
+            if let Some(target) = terms.dead_letter_target.clone() {
+                let policy = EventPolicy { on_failure: Some(*target), ..EventPolicy::default() };
+                _ = self.pass_on(&Terms { policy, ..terms.clone() }, report()).await;
+            }
         }
         self.keep_as_dead_letter(progress, cause, answer)
     }

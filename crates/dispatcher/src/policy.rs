@@ -6,8 +6,8 @@ use event_log::Progress;
 use invoker::lineage::{Hop, has_lineage, is_in_loop};
 use lease::time::EVENT_TIMEOUT_TOLERANCE;
 use model::{
-    AuthContext, Catalog, Cause, Ending, Event, EventPolicy, EventTerms, FunctionId, Outcome, PartitionId,
-    Qualifier, Settings, Target, TenantId,
+    AuthContext, Catalog, Cause, Destination, Ending, Event, EventPolicy, EventTerms, FunctionId, Outcome,
+    PartitionId, Qualifier, Settings, Target, TenantId,
 };
 
 use crate::schedule::Room;
@@ -22,12 +22,15 @@ const INTERRUPTIONS_BEFORE_AGE_LIMIT: u8 = u8::MAX;
 const MAX_INIT_TIMEOUTS: u8 = 100;
 
 /// The terms on which an event runs now.
+#[derive(Clone)]
 pub struct Terms {
     pub partition: PartitionId,
     pub timeout: Duration,
     pub policy: EventPolicy,
     /// See [`EventTerms::role`].
     pub role: Option<String>,
+    /// See [`EventTerms::dead_letter_target`].
+    pub dead_letter_target: Option<Box<Destination>>,
     /// The event grows no older before this.
     pub ages_from_unix_ms: u64,
 }
@@ -39,6 +42,7 @@ impl Terms {
             timeout: Duration::from_secs(terms.timeout_s.into()),
             policy: terms.policy,
             role: terms.role,
+            dead_letter_target: terms.dead_letter_target,
             ages_from_unix_ms: terms.resumed_unix_ms,
         }
     }
@@ -184,6 +188,7 @@ pub mod tests {
             timeout: Duration::ZERO,
             policy: policy.clone(),
             role: None,
+            dead_letter_target: None,
             ages_from_unix_ms,
         };
         let after_a_year =

@@ -126,6 +126,9 @@ pub struct EventTerms {
     /// The version's, if there is a destination and the account has roles, which could forbid it.
     #[serde(default, with = "crate::Since::<11>")]
     pub role: Option<String>,
+    /// The version's, if it is not the policy's destination for failures. Each gets a record.
+    #[serde(default, with = "crate::Since::<11>")]
+    pub dead_letter_target: Option<Box<Destination>>,
 }
 
 impl EventTerms {
@@ -135,10 +138,14 @@ impl EventTerms {
         let qualifier = target.qualifier.as_ref().unwrap_or(&Qualifier::LATEST);
         let own = policy(qualifier.to_string());
         let mut chosen = own.or_else(|| policy(version.number.to_string())).cloned().unwrap_or_default();
-        chosen.on_failure = chosen.on_failure.or_else(|| version.integrations.dead_letter_target.clone());
+        let dead_letter_target = version.integrations.dead_letter_target.clone();
+        chosen.on_failure = chosen.on_failure.or_else(|| dead_letter_target.clone());
         let has_destination = chosen.on_success.is_some() || chosen.on_failure.is_some();
         Self {
             role: (has_destination && account.has_roles()).then(|| version.role.to_string()),
+            dead_letter_target: dead_letter_target
+                .filter(|it| chosen.on_failure.as_ref() != Some(it))
+                .map(Box::new),
             timeout_s: version.timeout().as_secs() as u32,
             policy: chosen,
             policy_of: own.is_none().then_some(version.number),

@@ -200,7 +200,7 @@ pub struct Settings {
     /// The room for all tenants' queued events and dead letters, an eighth of it in each shard. A tenant may hold no
     /// more than its shard has free, so keep this at 16 times `event_backlog_mb` or more.
     pub event_store_mb: u64,
-    /// How fast one front-end or dispatcher writes one tenant's events to the stores, counted like the backlog.
+    /// How fast all front-ends together, or one dispatcher, write one tenant's events to the stores, counted like the backlog.
     pub event_write_mb_per_s: u64,
     /// How fast one tenant's events are started, so that a backlog can't crowd out other work.
     pub events_per_tenant_per_s: u32,

@@ -1,6 +1,6 @@
 //! A version's `VpcConfig`, `TracingConfig` and `DeadLetterConfig`. The first two are only stored.
 
-use model::{Account, Destination, Function, Integrations, VpcConfig};
+use model::{Account, Destination, Function, Integrations, ProtocolVersion, VpcConfig};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -8,6 +8,8 @@ use super::event_policies::{check_role, destination};
 use super::named::Named;
 use crate::error::{Error, Result};
 use crate::request::{in_range, plain_name};
+
+const TWO_FAILURE_TARGETS_FROM: ProtocolVersion = ProtocolVersion(11);
 
 #[derive(Deserialize)]
 #[serde(rename_all = "PascalCase")]
@@ -77,16 +79,18 @@ impl Wanted {
     }
 }
 
-/// A failed event leaves one record, so one of two different targets would get nothing.
+/// Until cluster version 11 a failed event leaves one record, so one of two different targets would get nothing.
 pub fn check_one_failure_target(function: &Function) -> Result<()> {
     let Some(target) = &function.latest.integrations.dead_letter_target else { return Ok(()) };
-    if function
-        .event_policies
-        .values()
-        .any(|policy| policy.on_failure.as_ref().is_some_and(|it| it != target))
+    if wire::cluster_version() < TWO_FAILURE_TARGETS_FROM
+        && function
+            .event_policies
+            .values()
+            .any(|policy| policy.on_failure.as_ref().is_some_and(|it| it != target))
     {
         return Err(Error::invalid(
-            "A function can't have both a DeadLetterConfig and another OnFailure destination.",
+            "A function can't have both a DeadLetterConfig and another OnFailure destination until the operator finishes the \
+             cluster's upgrade.",
         ));
     }
     Ok(())
