@@ -3,11 +3,12 @@
 import json
 import threading
 import time
+from contextlib import suppress
 from dataclasses import replace
 
 import pytest
 import test_mappings
-from confluent_kafka import TopicPartition
+from confluent_kafka import KafkaException, TopicPartition
 from confluent_kafka.admin import NewPartitions, NewTopic
 from harness import eventually, refused, zip_of
 from harness.brokers import BROKERS, NETWORK, PLAIN, Topic
@@ -80,10 +81,10 @@ def test_latest_is_refused_while_no_broker_can_say_where_the_topic_ends(cluster,
     eventually(lambda: numbers(tenant) == [0])
 
 
-def make_anew(topic):
+def make_anew(topic, **settings):
     admin = topic.admin()
     admin.delete_topics([topic.name])[topic.name].result()
-    admin.create_topics([NewTopic(topic.name, 1)])[topic.name].result()
+    admin.create_topics([NewTopic(topic.name, 1, **settings)])[topic.name].result()
 
 
 def test_a_topic_that_is_made_anew_during_a_run_is_read_from_its_beginning(tenant, brokers):
@@ -183,6 +184,31 @@ def test_a_new_and_smaller_topic_is_noticed_whatever_is_in_the_last_records_plac
     eventually(lambda: last_result(tenant, uuid) == "OK")
 
 
+def test_a_new_topic_that_has_changed_its_leader_is_not_taken_for_a_truncated_one(tenant, brokers):
+    with brokers.replicated_topic([(1, 2)]) as (topic, processes):
+        topic = replace(topic, brokers=topic.brokers.split(",")[2])
+
+        def leader():
+            admin = topic.admin()
+            with suppress(KafkaException, KeyError):
+                return admin.list_topics(topic.name, 5).topics[topic.name].partitions[0].leader
+
+        topic.send([{"n": 0}, {"n": 1}, {"n": 2, "fail_until": time.time() + 3600}])
+        uuid = connect(tenant, topic.source, BatchSize=1, **test_mappings.REPORTS)
+        eventually(lambda: 2 in numbers(tenant))
+
+        make_anew(topic, replica_assignment=[[1, 2]])
+        eventually(lambda: leader() == 1)
+        topic.send([{"n": 3}, {"n": 4}])
+        processes[1].kill()
+        eventually(lambda: leader() == 2)
+        topic.send([{"n": 5}])
+        tenant.client.update_event_source_mapping(UUID=uuid, FunctionResponseTypes=[])
+
+        assert set(eventually(lambda: 5 in (it := numbers(tenant)) and it)) == set(range(6))
+        tenant.client.delete_event_source_mapping(UUID=uuid)
+
+
 def test_a_runs_report_of_a_failure_counts_though_reports_are_turned_off_meanwhile(tenant, brokers):
     queue, topic = brokers.queue(VisibilityTimeout=1), brokers.topic(partitions=1)
     code = test_mappings.HANDLER.replace("    began =", "    print('began', bodies[0]['n'])\n    began =")
@@ -272,8 +298,8 @@ def test_answers_that_take_long_over_a_slow_link_are_read_to_their_end(tenant, b
         queue.send([{"pad": "x" * 200_000}])
     topic.send([{"pad": "x" * 800_000}])
 
-    # Together they take 13 s.
-    with brokers.slow_link("1mbit"):
+    # Each alone takes 13 s.
+    with brokers.slow_link("500kbit"):
         connect(tenant, queue.source)
         connect(tenant, topic.source)
 

@@ -18,3 +18,9 @@ before the fingerprint is another log. The lane of a partition that is gone ends
 
 **Cost:** About 20 bytes in each committed offset. A broker that loses records which a mapping has read, with no new leader epoch,
 has the partition read again from its oldest.
+
+**A gap in that fix:** A model testing for lost data changed the new topic's leader before the mapping had read it. The new log's
+first epoch ended before the fingerprint, which passed for an unclean election, and eight records never ran. A mapping now also keeps
+and commits the fingerprint of the first record that it read, and checks that one after a truncation. A real truncation that reaches
+back to it has the partition read from its oldest record. The test is
+`test_a_new_topic_that_has_changed_its_leader_is_not_taken_for_a_truncated_one`.

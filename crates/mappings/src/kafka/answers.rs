@@ -24,12 +24,14 @@ pub struct Position {
     pub leader_epoch: i32,
     /// Says which log the offset is of. Kafka takes a commit for any topic of that name.
     pub(super) last_read: Option<Fingerprint>,
+    /// Stands in for that, if a truncation takes it away.
+    pub(super) first_read: Option<Fingerprint>,
 }
 
 impl Position {
     pub(super) fn metadata(&self) -> String {
-        let last_read = self.last_read.map(|it| format!(" {}:{}", it.offset, it.checksum));
-        format!("{COMMIT_MARK}{}", last_read.unwrap_or_default())
+        let read = [self.last_read, self.first_read].into_iter().flatten();
+        read.fold(COMMIT_MARK.into(), |text, it| format!("{text} {}:{}", it.offset, it.checksum))
     }
 }
 
@@ -89,13 +91,18 @@ pub fn committed(answer: &mut Reader) -> Result<BTreeMap<i32, Commit>> {
         let (index, offset, leader_epoch, metadata, ()) =
             (it.i32()?, it.i64()?, it.i32()?, it.text()?, it.error_code()?);
         let ours = metadata.strip_prefix(COMMIT_MARK);
-        let last_read = ours.and_then(|it| {
-            let (offset, checksum) = it.trim_start().split_once(':')?;
+        let mut read = ours.unwrap_or_default().split_whitespace().map_while(|it| {
+            let (offset, checksum) = it.split_once(':')?;
             Some(Fingerprint { offset: offset.parse().ok()?, checksum: checksum.parse().ok()? })
         });
+        let last_read = read.next();
+        let first_read = read.next().or(last_read);
         Ok((
             index,
-            Commit { position: Position { offset, leader_epoch, last_read }, is_ours: ours.is_some() },
+            Commit {
+                position: Position { offset, leader_epoch, last_read, first_read },
+                is_ours: ours.is_some(),
+            },
         ))
     })?;
     Ok(offsets.into_iter().filter(|(_, it)| it.position.offset >= 0).collect())

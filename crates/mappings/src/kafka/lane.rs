@@ -47,6 +47,7 @@ struct Lane {
     failed: Option<i64>,
     throttled_until: Instant,
     last_read: Option<Fingerprint>,
+    first_read: Option<Fingerprint>,
     /// When the present connection last showed that the partition is the log which that is from.
     verified_at: Option<Instant>,
     /// Once it has had nothing left to run, no lost dispatcher can be running any of its records.
@@ -74,6 +75,7 @@ pub async fn run(topic: Rc<Topic>, partition: i32, committed: Option<Position>) 
         failed: None,
         throttled_until: Instant::now(),
         last_read: committed.and_then(|it| it.last_read),
+        first_read: committed.and_then(|it| it.first_read),
         verified_at: None,
         has_been_idle: false,
     };
@@ -257,6 +259,7 @@ impl Lane {
                 }
                 (None, None) => false,
             };
+            self.first_read = self.first_read.or(self.last_read);
             if is_replaced {
                 return Ok(false);
             }
@@ -275,7 +278,7 @@ impl Lane {
         let cause = format!("{} no longer has offset {offset} as it was", self.name);
         ensure!(self.pending.is_empty(), cause);
         let oldest = oldest(leader, partition).await?;
-        (self.next, self.last_read) = (Some(oldest), None);
+        (self.next, self.last_read, self.first_read) = (Some(oldest), None, None);
         bail!("{cause}, so it is read from {oldest}")
     }
 
@@ -305,7 +308,11 @@ impl Lane {
             return Ok(next);
         }
         let end = leader.epoch_end(partition, self.leader_epoch).await?.unwrap_or(next);
-        self.last_read.take_if(|it| it.offset >= end);
+        // A topic that was made anew, and has changed its leader since, looks just like this.
+        if self.last_read.is_some_and(|it| it.offset >= end) {
+            self.first_read.take_if(|_| end == 0);
+            self.last_read = self.first_read;
+        }
         // The records that were read before run first.
         ensure!(
             end >= next || self.pending.is_empty(),
@@ -318,6 +325,7 @@ impl Lane {
     /// Says whether there is room for another record.
     fn push(&mut self, record: &Record) -> Result<bool> {
         self.last_read = Some(Fingerprint::of(record));
+        self.first_read = self.first_read.or(self.last_read);
         if self.filters.pass_record(record.value) {
             let json = self.format.json(record)?;
             self.pending.push(record.offset, &json);
@@ -350,7 +358,12 @@ impl Lane {
         let Some(next) = self.next else { return };
         let offset = self.pending.ids().next().map_or(next, |first| next.min(*first));
         self.topic.note(self.partition, |it| {
-            it.done = Some(Position { offset, leader_epoch: self.leader_epoch, last_read: self.last_read })
+            it.done = Some(Position {
+                offset,
+                leader_epoch: self.leader_epoch,
+                last_read: self.last_read,
+                first_read: self.first_read,
+            })
         });
         // A record that failed may since have been filtered out, have expired, or have run elsewhere.
         let is_idle = self.pending.is_empty() && self.leader.is_some() && offset >= self.end;

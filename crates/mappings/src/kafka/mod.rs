@@ -166,6 +166,7 @@ impl Topic {
                     offset: *self.starts.get()?.get(&index)?,
                     leader_epoch: NONE,
                     last_read: None,
+                    first_read: None,
                 })
             };
             let committed = offsets.get(&index).map(|it| it.position);
