@@ -15,6 +15,9 @@ has finished or is on a majority of the stores.
 **Tried:** The old test passed over 40 runs of the unfixed program at loads of 90 to 200, half of them with `--stalls`. Reading
 the timetable, the checkpoints and timers' revisions showed no way to lose a tick.
 
+Then that test's first 20 ticks and its cut were run with the dispatcher's writes delayed by 20, 50 and 80 ms, once each. Before the
+fix five ticks ran three times, which that test forbids of its `tick-4`. After it none did. No tick was lost in either.
+
 **Test:** `test_a_tick_whose_dispatcher_is_killed_during_its_write_is_not_queued_again` in `tests/test_tick_losses.py`. Unlike the
 lab's `ticks`, it kills during the write every time.
 
