@@ -213,9 +213,9 @@ Each of these had failed on a busy machine. To find out why, a cluster was confi
 
 | Test | Cause | Since then |
 |---|---|---|
-| `test_a_tenants_busy_sandboxes_do_not_starve_the_building_of_its_next` | It takes two things. With the sandboxes' weight cut, the init outlasts the invoke, which is a timeout (3 of 3). With a pause of the worker for 1.5 s as well, the init is not blamed, and the answer is a true 503 (3 of 3). The pause alone gave 200 | The test was wrong to demand 200. It takes a 503 only if the worker refused the run as expired, and now asserts that it refused none for a sandbox that was not built |
-| `test_a_timeout_with_a_large_heap_does_not_give_the_next_caller_a_429` | Its message was lost, and there are two ways. One is [a false 429](bugs/late_run_causes_429_after_its_timeout.md). In the other, a node stalls for the 45 ms between the worker's deadline and the front-end's, and the true answer is `OutcomeUnknown`. The test before it failed with that answer at a load of 200 | The first is fixed in the system. For the second, both tests set the scene again, at most twice. The next caller must succeed every time |
-| `test_stale_host`: "the host never had a lease" | By reading. The lab asks the present owner for the host's last lease, and a successor knows of none. On a starved machine an owner can be replaced with no fault | The lab leaves that figure out if the epoch has changed. No test asserts it |
+| `test_a_tenants_busy_sandboxes_do_not_starve_the_building_of_its_next` | It takes two things. With the sandboxes' weight cut, the init outlasts the invoke, which is a timeout (3 of 3). With a pause of the worker for 1.5 s as well, the init is not blamed, and the answer is a true 503 (3 of 3). The pause alone gave 200 | The test was wrong to demand 200. It takes a 503 only if the worker refused the run as expired, and now asserts that it refused none for a sandbox that was not built. A model that read it found it slightly weaker, since it does not check that the worker stalled |
+| `test_a_timeout_with_a_large_heap_does_not_give_the_next_caller_a_429` | Its message was lost, and there are two ways. One is [a false 429](bugs/late_run_causes_429_after_its_timeout.md). In the other, a node stalls for the 45 ms between the worker's deadline and the front-end's, and the true answer is `OutcomeUnknown`. The test before it failed with that answer at a load of 200 | The first is fixed in the system. The second is open. Both tests were made to try up to three times, but a model that read this found that a system which is wrong half of the time would mostly pass, and it was undone |
+| `test_stale_host`: "the host never had a lease" | By reading. The lab asks the present owner for the host's last lease, and a successor knows of none. On a starved machine an owner can be replaced with no fault | The lab leaves that figure out if the epoch has changed. No test asserts it. That is slightly weaker, since the host's fault may have caused the change |
 | `test_stale_host`: successes after their timeouts | The lab's own starvation. It notes a request as sent when it has queued the bytes, and reads answers late too. With the cluster and the lab starved, 2,714 of 79,000 were late. With the cluster starved as before and the lab on other cores, none of 79,000 was. Each is one run | Unchanged |
 | `test_failover`, `test_stale_host`: failed invokes | A front-end that gets less CPU than the lab's fixed rate needs refuses the excess with a GOAWAY, as it must. All 744 failures of `test_failover` were those, on a small share of one core. On two cores beside six ordinary spinners it failed none | Unchanged. No system serves a rate that it lacks the CPU for, and a lower rate would be an easier test |
 | `test_failover`: warm sandboxes lost | By reading. The roll call took every sandbox beyond a function's limit for a replacement, also one that was started because a worker seemed silent for 80 ms | It names each sandbox of the first roll call, and counts those that never serve again. Nothing is subtracted |
