@@ -235,7 +235,7 @@ Each of these had failed on a busy machine. To find out why, a cluster was confi
 | Test | Cause | Since then |
 |---|---|---|
 | `test_a_fork_bomb_dies_with_its_invoke`, `test_a_daemon_dies_with_a_failed_invoke`, `test_a_sandbox_that_is_slow_to_die_takes_no_other_with_it` | [Two causes](bugs/busy_worker_hides_a_timeout.md) showed with `--stalls`, and neither needs an attack. Load alone, at 140, gave none in 150 timeouts. Which of them hit those runs is not known | The commoner is fixed in the system. A stall of 45 ms at the deadline still fails them, and they are unchanged |
-| `test_pythons_unfinished_line_is_logged_when_its_run_times_out` | Its message was lost. An answer that the front-end makes by itself has no tail, as 4 of 120 had not with `--stalls`. Its cold start also had to fit in the 3 s | It warms its sandbox, and looks in the stored log. `an_unfinished_line_is_in_the_tail_of_a_run_that_times_out` checks the tail, with no front-end |
+| `test_pythons_unfinished_line_is_logged_when_its_run_times_out` | Its message was lost. An answer that the front-end makes by itself has no tail, as 4 of 120 had not with `--stalls`. Its cold start also had to fit in the 3 s | It warms its sandbox, demands the tail with every `Sandbox.Timedout`, and always looks in the stored log. `an_unfinished_line_is_in_the_tail_of_a_run_that_times_out` checks the tail, with no front-end |
 
-The lifecycle test of kills covers a whole cgroup again. Five of the six tests of blame that were skipped without root now find init by its child, and run. One of those is [expected to fail](bugs/limits_that_are_only_sampled.md) there.
+The lifecycle test of kills covers a whole cgroup again. Five of the six tests of blame that were skipped without root now find init by its child. They are no longer skipped, but have yet to be run without root. One of those is [expected to fail](bugs/limits_that_are_only_sampled.md) there.
 The sixth reads init's sockets, which only root can.
