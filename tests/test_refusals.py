@@ -7,10 +7,12 @@ import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from types import SimpleNamespace
 from urllib.parse import urlsplit
 
+import h2.events
 import pytest
-from harness import INVOKE, dial, eventually
+from harness import INVOKE, Http2, dial, eventually
 from test_scarce_worker import cgroup_of
 
 
@@ -78,3 +80,23 @@ def test_refusing_a_tenant_on_all_the_connections_that_it_may_have_fails_no_neig
         while time.monotonic() < end:
             answer = neighbour.http("POST", INVOKE, {})
             assert (answer.status, answer.data) == (200, b"{}")
+
+
+@pytest.mark.xfail(strict=False, reason="journal/bugs/shared_connection_shares_its_queue.md")
+def test_a_flood_costs_a_tenant_on_the_same_http2_connection_no_invoke(cluster):
+    """Not strict, since a fast enough core reads the whole flood in time."""
+    flooder, neighbour = cluster.new_tenant(1000), cluster.new_tenant()
+    for tenant in flooder, neighbour:
+        tenant.deploy()
+    connection = dial(cluster.endpoints[0])
+    client, burst, flood = Http2(connection), bytearray(), flooder.sign("POST", INVOKE)
+    client.socket = SimpleNamespace(sendall=burst.extend)
+    for _ in range(8000):
+        client.start(flood)
+    last, client.socket = client.start(neighbour.sign("POST", INVOKE)), connection
+
+    connection.sendall(burst)
+
+    while not last.ended:
+        assert not any(isinstance(event, h2.events.ConnectionTerminated) for event in client.pump())
+    assert last.status == 200

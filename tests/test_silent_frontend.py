@@ -4,7 +4,7 @@ import threading
 from signal import SIGCONT, SIGSTOP
 
 import pytest
-from harness import eventually, returning, zip_of
+from harness import BINARY, INVOKE, eventually, returning, zip_of
 from harness.cluster import is_ready
 from harness.relay import relay
 
@@ -75,3 +75,24 @@ handler = lambda *_: [it.invoke(FunctionName="mail", InvocationType="{kind}")["S
         assert tenant.invoke().result == [status] * 12
     finally:
         is_whole.set()
+
+
+def test_calls_go_on_when_a_frontend_without_heartbeats_is_upgraded(own_cluster):
+    older = {"binary": BINARY.with_name("lanternfish-lab"), "env": {"LANTERNFISH_LAB_PROTOCOL": "10"}}
+    cluster = own_cluster("--workers", 1, "--partitions", 1, "--frontends", 1, **older)
+    cluster.binary = BINARY
+
+    def upgrade(name):
+        cluster.cli("node", "stop", name)
+        cluster.cli("node", "start", name)
+        cluster.until_serving()
+
+    upgrade("worker-0")
+    tenant = cluster.new_tenant()
+    tenant.deploy("sleeps", code=zip_of({"index.py": SLEEPS}), Timeout=10)
+    tenant.deploy_without_templates(code=zip_of({"index.py": CALLER}), MemorySize=256)
+    assert tenant.invoke(event="call(connect(), 0)").result == "1"
+
+    upgrade("frontend-0")
+
+    assert tenant.http("POST", INVOKE, "call(connect(), 0)").json() == "1"

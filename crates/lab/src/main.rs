@@ -46,8 +46,8 @@ fn main() -> Result<ExitCode> {
     let is_for_lanternfish =
         |word: String| !(Command::has_subcommand(&word) || word == "help" || word.starts_with('-'));
     if std::env::args().nth(1).is_some_and(is_for_lanternfish) {
-        if std::env::var_os(lab::scenarios::NEXT_RELEASE_VARIABLE).is_some() {
-            model::Release::successor().make_current();
+        if let Some(release) = pretended_release() {
+            release.make_current();
             return Ok(cli::main(|config| Box::pin(worker::run(config))));
         }
         return Ok(cli::main(|config| Box::pin(lab::simulated::run_worker(config))));
@@ -88,4 +88,13 @@ async fn run(command: Command) -> Result<ExitCode> {
             Ok(if report.violations == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
         }
     }
+}
+
+/// For tests of upgrades: the next release, or one that speaks only an older protocol.
+fn pretended_release() -> Option<model::Release> {
+    if std::env::var_os(lab::scenarios::NEXT_RELEASE_VARIABLE).is_some() {
+        return Some(model::Release::successor());
+    }
+    let protocol = model::ProtocolVersion(std::env::var("LANTERNFISH_LAB_PROTOCOL").ok()?.parse().ok()?);
+    Some(model::Release { number: format!("{}+older", env!("CARGO_PKG_VERSION")), protocol })
 }

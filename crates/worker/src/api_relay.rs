@@ -14,7 +14,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use fairness::FairShare;
-use futures::future::select_ok;
+use futures::future::{OptionFuture, select_ok};
 use model::CallingFunction;
 use rand::seq::SliceRandom;
 use rustix::net::sockopt;
@@ -140,7 +140,8 @@ impl Relay {
         }
         let (watch, mut frontend) = self.connect().await?;
         limit_buffers(frontend.socket())?;
-        let greeting = serde_json::to_vec(&CallingFunction { watch: Some(watch.id), ..caller.clone() })?;
+        let greeting =
+            serde_json::to_vec(&CallingFunction { watch: watch.as_ref().map(|it| it.id), ..caller.clone() })?;
         let length = u16::try_from(greeting.len()).map_err(io::Error::other)?;
         frontend.write_all(&[&length.to_be_bytes(), &greeting[..]].concat()).await?;
         let sandbox = InspectReader::new(sandbox, |_| connection.note_request());
@@ -149,14 +150,14 @@ impl Relay {
             copy_bidirectional_with_sizes(&mut sandbox, &mut frontend, BUFFER_BYTES / 2, BUFFER_BYTES / 2);
         tokio::select! {
             copied = copy => return copied.map(drop),
-            () = watch.falls_silent() => {}
+            Some(()) = OptionFuture::from(watch.as_ref().map(|it| it.falls_silent())) => {}
         }
         // With a reset, the kernel drops a request that it has yet to deliver.
         sockopt::set_socket_linger(frontend.socket(), Some(Duration::ZERO))?;
         Err(io::ErrorKind::TimedOut.into())
     }
 
-    async fn connect(&self) -> io::Result<(Rc<Watch>, Stream)> {
+    async fn connect(&self) -> io::Result<(Option<Rc<Watch>>, Stream)> {
         let mut frontends =
             Vec::from_iter(self.frontends.lock().expect("nothing panics while holding it").clone());
         frontends.shuffle(&mut rand::rng());
@@ -164,10 +165,8 @@ impl Relay {
             if turn > 0 {
                 sleep(ATTEMPT_INTERVAL * turn).await;
             }
-            let watch = self.watches.of(&self.identity, address);
-            let (stream, ()) =
-                tokio::try_join!(wire::connect_to_shared_port(&self.identity, address), watch.linked())?;
-            io::Result::Ok((watch, stream))
+            let stream = wire::connect_to_shared_port(&self.identity, address).await?;
+            io::Result::Ok((self.watches.for_stream(&self.identity, address, &stream).await?, stream))
         };
         if frontends.is_empty() {
             return Err(io::ErrorKind::NotFound.into());

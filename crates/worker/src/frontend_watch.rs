@@ -18,7 +18,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::sync::watch;
 use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
-use wire::{Identity, Limits};
+use wire::{Identity, Limits, Stream};
 
 const LIMITS: Limits = Limits { max_buffered_bytes: 4 << 10, silence: Duration::from_secs(2) };
 const REDIAL_INTERVAL: Duration = Duration::from_millis(400);
@@ -42,8 +42,22 @@ enum State {
 }
 
 impl FrontendWatches {
+    /// `None` if the front-end at the stream's other end sends no heartbeats. The next one at that address may.
+    pub async fn for_stream(
+        &self,
+        identity: &Identity,
+        address: SocketAddr,
+        stream: &Stream,
+    ) -> io::Result<Option<Rc<Watch>>> {
+        if stream.version() < HEARTBEATS_FROM {
+            return Ok(None);
+        }
+        let watch = self.of(identity, address);
+        watch.linked().await.map(|()| Some(watch))
+    }
+
     /// All connections to one front-end share one link, which closes when none is left.
-    pub fn of(&self, identity: &Identity, address: SocketAddr) -> Rc<Watch> {
+    fn of(&self, identity: &Identity, address: SocketAddr) -> Rc<Watch> {
         let mut watches = self.0.borrow_mut();
         let running = watches.get(&address).and_then(Weak::upgrade);
         running.filter(|it| *it.state.borrow() != State::Silent).unwrap_or_else(|| {
@@ -58,7 +72,7 @@ impl FrontendWatches {
 
 impl Watch {
     /// No call may be relayed sooner, since a front-end that begins to stop accepts no link.
-    pub async fn linked(&self) -> io::Result<()> {
+    async fn linked(&self) -> io::Result<()> {
         match timeout(LINK_TIMEOUT, self.state.clone().wait_for(|it| *it == State::Linked)).await {
             Ok(Ok(_)) => Ok(()),
             _ => Err(ErrorKind::TimedOut.into()),
@@ -98,10 +112,7 @@ async fn listen(
 ) -> io::Result<()> {
     let mut stream = wire::connect_to_shared_port(identity, address).await?;
     if stream.version() < HEARTBEATS_FROM {
-        drop(stream);
-        state.send_replace(State::Linked);
-        state.closed().await;
-        return Ok(());
+        return Err(ErrorKind::Unsupported.into());
     }
     // An empty greeting, which names no function.
     stream.write_all(&[&[0, 0], &id.0.to_be_bytes()[..]].concat()).await?;
