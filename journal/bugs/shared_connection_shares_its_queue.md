@@ -4,7 +4,7 @@ Open. No fix is possible for a flood beyond what a thread can decode. None was b
 
 **Found by:** It was on record in the manual.
 
-**Showed:** One tenant sent 8,000 invokes at once to a front-end with a tenth of a core. Another's, next on that connection, was refused by the GOAWAY.
+**Showed:** One tenant sent 8,000 invokes at once to a front-end with a tenth of a core. The connection got a GOAWAY before another's invoke, which came next on it, was answered.
 
 **Cause:** Nothing says whose a request is until its headers are decoded, and HPACK's state makes that need every earlier request's headers too. So once a connection brings more than a thread can decode, any request on it is late or refused.
 

@@ -12,3 +12,6 @@ which `lanternfish deploy` names by default, says that there is none.
 **Test:** `test_an_account_with_roles_cannot_name_one_that_it_lacks`.
 
 **Cost:** In such an account a role must be created before it is named, as on Lambda. A function with no role may still invoke all the others.
+
+**Not tried:** Closing what is left. The manual of 0.3.0 lets a function without a role invoke the others, and `lanternfish deploy` gives none by default, so programs that follow it would stop.
+`test_a_function_without_a_role_invokes_nothing_in_an_account_that_has_roles` is expected to fail.
