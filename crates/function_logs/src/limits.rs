@@ -80,6 +80,8 @@ impl GroupLimits {
 pub struct TenantLimits {
     pub longest_days: u32,
     pub tagged: BTreeMap<LogGroupTag, Limit>,
+    /// For all lines that have no tag.
+    pub untagged: Limit,
     /// Present and former functions, each with only the groups that it is known to have had.
     pub functions: BTreeMap<String, GroupLimits>,
 }
@@ -100,11 +102,9 @@ impl Rules {
         self.tenants.get(&log)?.functions.get(function)
     }
 
-    pub fn limit(&self, log: LogId, function: &str, stream: Option<LogStream>) -> Limit {
-        let limit = match stream.and_then(LogStream::group) {
-            Some(tag) => self.tenants.get(&log).and_then(|tenant| tenant.tagged.get(&tag).copied()),
-            None => self.of_function(log, function).map(|limits| limits.of(stream)),
-        };
-        limit.unwrap_or_default()
+    pub fn limit(&self, log: LogId, stream: Option<LogStream>) -> Limit {
+        let Some(tenant) = self.tenants.get(&log) else { return Limit::default() };
+        let tag = stream.and_then(LogStream::group);
+        tag.map_or(tenant.untagged, |tag| tenant.tagged.get(&tag).copied().unwrap_or_default())
     }
 }

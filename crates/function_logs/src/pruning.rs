@@ -30,7 +30,7 @@ pub fn erase_ended(batch: &mut Batch, rules: &Rules, is_past_retention: bool) ->
     let (mut entries, mut has_erased) = (batch.entries(), false);
     batch.times = Times::NONE;
     for entry in entries.iter_mut().filter(|entry| **entry != ERASED) {
-        if entry.unix_ms < rules.limit(batch.log, &batch.function, entry.stream).oldest(is_past_retention) {
+        if entry.unix_ms < rules.limit(batch.log, entry.stream).oldest(is_past_retention) {
             (*entry, has_erased) = (ERASED, true);
         } else {
             batch.times = batch.times.union(Times::of(entry));

@@ -10,7 +10,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use wire::unix_ms;
 
-use super::membership::{groups_of, is_needed, writers};
+use super::membership::{date_departures, groups_of, is_needed, writers};
 pub use super::membership::{keep_hidden, stored_limits};
 use crate::access;
 use crate::caller::Caller;
@@ -60,8 +60,11 @@ pub async fn serve(caller: &Caller, operation: &str, body: &[u8]) -> Result<Valu
             caller.edit(|account| create(caller, account, &request, &tags)).await
         }
         "DeleteLogGroup" => {
-            let deleted =
-                || LogGroup { is_deleted: true, hidden_before_unix_ms: unix_ms(), ..LogGroup::default() };
+            let deleted = || LogGroup {
+                is_deleted: true,
+                hidden_before_unix_ms: caller.control.store_clock.now(),
+                ..LogGroup::default()
+            };
             edit(&|group| Ok(_ = std::mem::replace(group, deleted()))).await
         }
         "PutRetentionPolicy" if !RETENTION_DAYS.contains(&request.retention_in_days) => {
@@ -163,6 +166,7 @@ fn find(account: &Account, name: &str, has_lines: bool) -> Result<LogGroup> {
 pub(super) fn save(caller: &Caller, account: &mut Account, name: &str, group: LogGroup) -> Result<Value> {
     let is_new = account.resource::<LogGroup>(name).is_none_or(|old| old.is_deleted) && !group.is_deleted;
     account.put_resource(name, group);
+    date_departures(account, FORGOTTEN_PER_CHANGE);
     let oldest_kept = unix_ms().saturating_sub(u64::from(caller.control.log_retention_hours) * HOUR_MS);
     let is_spent = |(name, group): &(&str, &LogGroup)| {
         group.is_deleted && group.hidden_before_unix_ms < oldest_kept && !is_needed(account, name, group)

@@ -18,6 +18,8 @@ use crate::error::{Error, Result};
 /// - `former:FUNCTION:GROUP` says when the function first and last left the group.
 /// - `former:FUNCTION` hides untagged lines that were hidden when the function left some group.
 const FORMER: &str = "former:";
+/// The time of a last departure, until it is noticed that no published version names the group any more.
+const STILL_WRITING: u64 = u64::MAX;
 
 /// The functions whose lines a group has, the present writer first. Those of a deleted function can still be
 /// read as `/aws/lambda/NAME`.
@@ -82,9 +84,17 @@ pub fn stored_limits(account: &Account, unix_ms: u64) -> Option<TenantLimits> {
         name.strip_prefix(GROUP_PREFIX).or_else(|| name.strip_prefix(FORMER)?.split(':').next())
     });
     let functions = BTreeSet::from_iter(account.functions.values().map(|it| it.name.as_str()).chain(named));
-    let with_limits = |function: &str| (function.to_owned(), limits_of(account, function, unix_ms, |_| true));
+    let longest_days = groups().filter_map(|(_, group)| group.kept_days()).max();
+    // The group of a line that has no tag is only inferred, and changes with its function. So it is kept as any group would keep it.
+    let longest = LogGroup { retention_days: longest_days, ..LogGroup::default() };
+    let untagged = limit_of(&longest, unix_ms).union(Limit::default());
+    let with_limits = |function: &str| {
+        let tagged = limits_of(account, function, unix_ms, |_| true).tagged;
+        (function.to_owned(), GroupLimits { tagged, untagged, notices: untagged, ..GroupLimits::default() })
+    };
     Some(TenantLimits {
-        longest_days: groups().filter_map(|(_, group)| group.kept_days()).max().unwrap_or(0),
+        longest_days: longest_days.unwrap_or(0),
+        untagged,
         tagged: all_limits(account, unix_ms).collect(),
         functions: functions.into_iter().map(with_limits).collect(),
     })
@@ -128,6 +138,18 @@ fn limit_of(group: &LogGroup, now: u64) -> Limit {
     Limit { oldest_ms, oldest_kept_ms: group.kept_days().and(Some(oldest_ms)) }
 }
 
+/// Dates up to so many departures that the deletion of a version or a function has completed.
+pub fn date_departures(account: &mut Account, most: usize) {
+    let has_left = |it: Departure| {
+        !account.functions.get(it.function).is_some_and(|own| groups_of(own).contains(it.group))
+    };
+    let open = account.resources::<LogGroup>().filter(|(_, it)| it.hidden_before_unix_ms == STILL_WRITING);
+    let completed = open.filter(|record| Departure::of(*record).is_some_and(has_left)).take(most);
+    for (name, record) in Vec::from_iter(completed.map(|(name, it)| (name.to_owned(), it.clone()))) {
+        account.put_resource(&name, LogGroup { hidden_before_unix_ms: unix_ms(), ..record });
+    }
+}
+
 /// Whether this is the record of a departure from a group whose own retention still keeps the function's lines.
 pub fn is_needed(account: &Account, name: &str, record: &LogGroup) -> bool {
     let group = Departure::of((name, record)).and_then(|it| account.resource(it.group));
@@ -156,7 +178,8 @@ pub fn keep_hidden(
     if account.functions.contains_key(function) && wire::cluster_version() >= LogGroupTag::SINCE {
         let name = format!("{FORMER}{function}:{present}");
         let first = account.resource::<LogGroup>(&name).map_or(now, |it| it.created_unix_ms);
-        save(caller, account, &name, record(first, now))?;
+        let stays = account.functions[function].published.values().any(|it| it.log_group() == present);
+        save(caller, account, &name, record(first, if stays { STILL_WRITING } else { now }))?;
     } else if hidden > 0 {
         save(caller, account, &format!("{FORMER}{function}"), record(0, hidden))?;
     }
@@ -245,8 +268,9 @@ mod tests {
             LogGroup { is_deleted: true, hidden_before_unix_ms: 5, ..LogGroup::default() },
         );
 
-        let limits = &stored_limits(&account, 9).unwrap().functions["shop"];
+        let limits = readable_limits(&account, "shop", None);
 
         assert_eq!((limits.untagged.oldest_ms, limits.untagged_versions[&one].oldest_ms), (5, 0));
+        assert_eq!(stored_limits(&account, 9).unwrap().untagged, Limit::default(), "none is erased");
     }
 }
