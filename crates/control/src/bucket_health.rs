@@ -26,7 +26,11 @@ impl BucketHealth {
         mirror: Mirror,
         is_migrated: watch::Receiver<bool>,
     ) -> Self {
-        tokio::spawn(blobs::backup::revocations::keep_recording(bucket.clone(), mirror.clone()));
+        tokio::spawn(blobs::backup::revocations::keep_recording(
+            bucket.clone(),
+            mirror.clone(),
+            config.data_dir.clone(),
+        ));
         let missing_code = blobs::collection::start(bucket.clone(), mirror, is_migrated, &config.settings);
         let (location, node) = (bucket.location().to_owned(), config.node.name.clone());
         let (report, error) = watch::channel(None);

@@ -1,14 +1,17 @@
 //! A record, outside etcd, of tenants' keys that have been revoked, so that a restore does not bring them back.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
 use bucket::Bucket;
 use bytes::Bytes;
 use catalog::Mirror;
+use futures::TryFutureExt;
 use imbl::ordmap::DiffItem;
 use model::{AccessKey, Catalog, MAX_CLOCK_SKEW_MS, NodeConfig, Principal};
+use tokio::sync::watch;
 use wire::{report_failure, unix_ms};
 
 /// Beneath it is an empty object for each key, named by its ID.
@@ -17,23 +20,61 @@ const REVOKED: &str = "revoked-keys";
 const BACKUPS: &str = "backup-times";
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
+/// In a control node's folder: the revocations that the bucket has yet to take.
+const UNRECORDED_FILE: &str = "unrecorded-revocations";
+
+/// When each key was created, by its ID.
+type Revoked = BTreeMap<String, u64>;
+
 /// For a control node. A revocation does not wait for this, since it must work while the bucket is down.
-pub async fn keep_recording(bucket: Bucket, mirror: Mirror) {
-    let (started_ms, mut recorded) = (unix_ms(), mirror.catalog().keys.clone());
-    let mut catalogs = mirror.subscribe();
-    while catalogs.changed().await.is_ok() {
-        let catalog = catalogs.borrow_and_update().clone();
-        let gone = Vec::from_iter(recorded.diff(&catalog.keys).filter_map(|change| match change {
-            DiffItem::Remove(id, key) if has_holder(&catalog, key) => Some((id.clone(), key.created_unix_ms)),
-            _ => None,
-        }));
-        recorded = catalog.keys.clone();
-        drop(catalog);
-        while let Err(error) = record(&bucket, gone.clone(), started_ms).await {
-            report_failure("record_revocations", "bucket", &error);
-            tokio::time::sleep(RETRY_INTERVAL).await;
+pub async fn keep_recording(bucket: Bucket, mirror: Mirror, data_dir: PathBuf) {
+    let (started_ms, file) = (unix_ms(), data_dir.join(UNRECORDED_FILE));
+    let saved = serde_json::from_slice(&std::fs::read(&file).unwrap_or_default());
+    let unrecorded = watch::Sender::<Revoked>::new(saved.unwrap_or_default());
+    let notice = async {
+        let (mut catalogs, mut known) = (mirror.subscribe(), mirror.catalog().keys.clone());
+        while catalogs.changed().await.is_ok() {
+            let catalog = catalogs.borrow_and_update().clone();
+            for change in known.diff(&catalog.keys) {
+                if let DiffItem::Remove(id, key) = change
+                    && has_holder(&catalog, key)
+                {
+                    unrecorded.send_modify(|all| _ = all.insert(id.clone(), key.created_unix_ms));
+                }
+            }
+            known = catalog.keys.clone();
         }
-    }
+    };
+    let mut changes = unrecorded.subscribe();
+    let keep_on_disk = async {
+        while changes.changed().await.is_ok() {
+            let keys = changes.borrow_and_update().clone();
+            if let Err(error) = save(&file, &keys).await {
+                report_failure("record_revocations", "disk", &error);
+            }
+        }
+    };
+    let send = async {
+        while let Ok(keys) =
+            unrecorded.subscribe().wait_for(|it| !it.is_empty()).map_ok(|it| it.clone()).await
+        {
+            match record(&bucket, &keys, started_ms).await {
+                Ok(()) => unrecorded.send_modify(|all| all.retain(|id, _| !keys.contains_key(id))),
+                Err(error) => {
+                    report_failure("record_revocations", "bucket", &error);
+                    tokio::time::sleep(RETRY_INTERVAL).await;
+                }
+            }
+        }
+    };
+    tokio::join!(notice, keep_on_disk, send);
+}
+
+async fn save(file: &Path, keys: &Revoked) -> Result<()> {
+    let draft = file.with_extension("new");
+    tokio::fs::write(&draft, serde_json::to_vec(keys)?).await?;
+    tokio::fs::File::open(&draft).await?.sync_data().await?;
+    Ok(tokio::fs::rename(draft, file).await?)
 }
 
 /// A tenant that was deleted comes back whole with its backup, keys and all.
@@ -44,15 +85,12 @@ fn has_holder(catalog: &Catalog, key: &AccessKey) -> bool {
 
 /// A key that is newer than every backup is in none, so churning keys fills no bucket. Releases up to 0.3 note no backups,
 /// but took them before this node started.
-async fn record(bucket: &Bucket, gone: Vec<(String, u64)>, started_ms: u64) -> Result<()> {
-    if gone.is_empty() {
-        return Ok(());
-    }
+async fn record(bucket: &Bucket, gone: &Revoked, started_ms: u64) -> Result<()> {
     let last_backup_ms =
         names(bucket, BACKUPS).await?.iter().filter_map(|it| it.parse().ok()).fold(started_ms, u64::max);
-    for (id, created_ms) in gone {
+    for (id, &created_ms) in gone {
         if created_ms <= last_backup_ms + MAX_CLOCK_SKEW_MS {
-            add(bucket, REVOKED, id).await?;
+            add(bucket, REVOKED, id.clone()).await?;
         }
     }
     Ok(())
