@@ -60,3 +60,20 @@ The growth should therefore end at some megabytes for each thread. Seventeen min
 
 We merged neither. The second saves some 30 MB, but starts threads all the time, and tokio panics if a pool that has none can't start one. Its cost in CPU was not measured.
 A trial of six variants on six control nodes of one cluster told nothing, as their shards' loads differed twofold.
+
+### With only invokes and logs
+
+Sixteen tenants made 31 invokes a second that each printed a line, and read their logs every 20 s. The profiler found 4.2 MB alive at the start and 4.9 MB after half an hour, when that node held 158 MB. So nothing leaks.
+Figures are anonymous MB, from one run each on a busy machine, with one or two control nodes.
+
+| | 5 min | 20 min | 40 min |
+|---|---|---|---|
+| As it was | 98, 99 | 155, 169 | 169, 187 |
+| No delay before a purge | 77 | | |
+| That, collecting 100 times as often, and keeping no full pages | 60 | | |
+| That, with each thread trimming its own heap as it works, and semaphores for bursts | 55 | 66 | |
+| **That, with one pool of 16 threads for logs and usage in place of the semaphores** | 37, 42 | 46, 47 | 47, 49 at 35 min |
+
+*A wrong guess:* that a semaphore of four keeps a pool to four threads. The logs' pool reached 27, probably because a thread that has given its result is not yet idle when the next job comes.
+
+Reads of logs now use at most six cores of a node. What all this costs in CPU was not measured, and no test guards it but the soak's `nothing_leaks`.

@@ -53,7 +53,7 @@ folder of sealed blobs. Each one still reads the whole folder, since damage that
   with a timeout of 60 s used up its tries at once. Reads are now retried for 5 s.
 - **That writing the same bytes twice is harmless.** Writes were hedged too, and under a load of logs Garage lost two confirmed objects. Each had two overlapping writes, of which we had cancelled one.
   Now a hedged HEAD finds an endpoint, one write goes there and is never cancelled, and a good copy of code is not written over. Two control nodes can still migrate the same
-  blob at once, so a second pass reads everything again before the old copies go. That narrows the window, and does not close it.
+  blob at once, so a second pass reads everything again before the old copies go. That alone [left a window](bugs/migrations_of_one_zip_overlap.md).
 - **That the accounting of disk room could go with NATS.** A folder shares its disk with etcd and events, so one tenant's quota could fill it. The rule stays, and now reads that disk directly.
 - **That code which the bucket lacks is missing.** During the first migration of a real folder, `status` called all of it missing, which would have paged.
 - **That `garage repair` heals a node at once.** Garage's connections go one way. The audit's first series of faults reconnected an emptied node only outward, so nothing was

@@ -1,10 +1,9 @@
 """A bucket that is down, or has lost an object, costs no more than it must."""
 
 import os
-import shutil
 import time
 
-from harness import SAMPLE, Caller, at_once, eventually, zip_of
+from harness import SAMPLE, Caller, at_once, eventually, returning, zip_of
 from harness.bucket import bucket_down, stored_zips
 from harness.etcd import SMALL
 from test_backup import KEYS, follow
@@ -51,24 +50,55 @@ def test_uploading_a_zip_again_mends_every_copy_of_it_and_of_its_bytecode(own_cl
     assert [tenant.invoke(f"f{number}:1").result for number in range(4)] == [7] * 4
 
 
-def test_code_that_a_worker_has_starts_on_any_and_after_a_change_of_runtime_while_the_bucket_is_down(
-    own_cluster,
-):
+def test_code_that_a_worker_has_starts_on_any_while_the_bucket_is_down(own_cluster):
     cluster = own_cluster("--workers", 2, "--partitions", 1)
+    tenant, names = cluster.new_tenant(), [f"f{number}" for number in range(12)]
+    cluster.cli("node", "stop", "worker-1")
+    # For some of these, the worker that has the code is not the other's parent in the relay.
+    for name in names:
+        tenant.deploy(name, code=returning(name))
+        tenant.invoke(name).result
+
+    with bucket_down(cluster):
+        cluster.cli("node", "start", "worker-1")
+        eventually(lambda: {host["condition"] for host in cluster.status()["hosts"]} == {"serving"})
+        eventually(lambda: cluster.cli("worker", "drain", "worker-0", check=False).returncode == 0)
+
+        assert [tenant.invoke(name).result for name in names] == names
+
+
+def test_and_after_its_runtime_is_changed_and_changed_back(own_cluster):
+    cluster = own_cluster(*SMALL)
     tenant = cluster.new_tenant()
-    tenant.deploy(code=CODE, Timeout=30)
+    # The worker gets only the zip that has bytecode.
+    cluster.cli("node", "stop", "worker-0")
+    source = "".join(f"def f{number}(): return {number}\n" for number in range(400))
+    tenant.deploy(code=zip_of({"index.py": source + "def handler(*_): return 7"}))
+    cluster.cli("node", "start", "worker-0")
+    cluster.until_serving()
     tenant.invoke().result
-    has_code, other = sorted(cluster.nodes("worker"), key=lambda it: not os.listdir(f"{it['data_dir']}/code"))
-    cluster.cli("node", "stop", other["name"])
-    shutil.rmtree(f"{other['data_dir']}/code")
-    cluster.cli("node", "start", other["name"])
-    cluster.until_ready(other["name"])
-    eventually(lambda: cluster.cli("worker", "drain", has_code["name"], check=False).returncode == 0)
 
     with bucket_down(cluster):
         for runtime in "python3.12", "python3.11":
             tenant.client.update_function_configuration(**SAMPLE, Runtime=runtime)
         assert tenant.invoke().result == 7
+
+
+def test_a_revocation_during_an_outage_is_recorded_though_the_control_nodes_restart(own_cluster):
+    cluster = own_cluster(*SMALL)
+    tenant = cluster.new_tenant()
+    key = tenant.http("POST", KEYS).json()["access_key_id"]
+    cluster.cli("backup", cluster.dir / "backup")
+
+    with bucket_down(cluster):
+        assert tenant.http("DELETE", f"{KEYS}/{key}").status == 204
+        failures = 'lanternfish_upkeep_failures_total.*"record_revocations"'
+        eventually(lambda: cluster.metric("control", failures) > 4)
+        controls = cluster.kill_all("control")
+    for node in controls:
+        cluster.cli("node", "restart", node["name"])
+
+    eventually(lambda: any(cluster.dir.glob(f"data/bucket/revoked-keys/{key}*")), within=30)
 
 
 def test_a_revoked_key_stays_revoked_in_a_new_cluster_that_has_the_same_bucket(garage, own_cluster, tmp_path):

@@ -2,11 +2,13 @@
 
 import json
 import os
+import re
 import shutil
 import time
+from signal import SIGCONT, SIGSTOP
 
 import pytest
-from harness import ROOT, Cluster, Tenant, eventually, run, skip_unless
+from harness import ROOT, Cluster, Tenant, at_once, eventually, run, skip_unless
 from harness.bucket import stored_zips
 from harness.netns import in_new_network
 from harness.stores import blocks, flip, messages
@@ -93,3 +95,31 @@ def test_the_old_copies_stay_while_another_nodes_write_could_still_undo_a_good_o
 
     eventually(lambda: not streams(old))
     assert undone.exists()
+
+
+def test_code_moves_to_three_nodes_of_garage_though_writes_hang_and_are_cut_short(garage, tmp_path):
+    run("tar", "-xf", ROOT / "tests/folders/e917dc1.tar.xz", "-C", tmp_path)
+    old = Cluster(tmp_path)
+
+    def writes():
+        return sum(len(re.findall(r"PUT \S+/code/", log.read_text())) for log in garage.dir.glob("*.log"))
+
+    try:
+        garage.signal(SIGSTOP, 0, 1, 2)
+        controls = old.up(garage.flag).kill_all("control")
+        garage.signal(SIGCONT, 0, 1, 2)
+        garage.until_connected()
+        garage.signal(SIGSTOP, 2)
+        # Both control nodes copy the same zips, and are killed as soon as one begins to write.
+        at_once(len(controls), lambda index: old.cli("node", "restart", controls[index]["name"]))
+        eventually(writes)
+        old.kill_all("control")
+        garage.signal(SIGCONT, 2)
+        garage.until_connected()
+        for node in controls:
+            old.cli("node", "restart", node["name"])
+
+        eventually(lambda: not streams(old))
+        assert_functions_run(old)
+    finally:
+        old.discard()

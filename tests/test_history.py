@@ -397,6 +397,8 @@ def test_every_reader_is_told_of_a_node_that_died_and_none_of_one_that_stopped(o
     answer = cloudwatch(tenant).get_metric_data(MetricDataQueries=[query], **last_hour())
     assert answer["MetricDataResults"][0]["StatusCode"] == "PartialData"
     assert warning in answer["Messages"][0]["Value"]
+    sums = metric("Invocations") | last_hour() | {"Period": 60, "Statistics": ["Sum"]}
+    assert warning in cloudwatch(tenant).get_metric_statistics(**sums)["Label"]
     sign_in(page, tenant)
     page.get_by_label("Time range").select_option("Last hour")
     expect(page.get_by_text(warning)).to_be_visible()

@@ -4,6 +4,7 @@ import os
 
 import pytest
 from harness import SAMPLE, eventually, refused, run
+from harness.clocks import restart_with_clock
 from harness.etcd import SMALL
 from harness.events import json_lines
 from test_logs import printed
@@ -115,7 +116,7 @@ def test_a_group_keeps_a_former_writers_lines(tenant):
 def test_a_group_can_be_deleted_after_its_function_and_is_empty_when_it_is_made_again(tenant, group):
     tenant.deploy(LoggingConfig={"LogGroup": group})
     tenant.invoke(event={"print": "order 1"})
-    eventually(lambda: printed(tenant))
+    eventually(lambda: json_lines(tenant, "logs", "sample", "--reports", "--filter", "REPORT"))
     tenant.client.delete_function(**SAMPLE)
     logs = tenant.connect("logs")
 
@@ -156,3 +157,18 @@ def test_a_read_can_begin_with_the_newest_line_and_takes_a_streams_name_whole(te
     assert logs.filter_log_events(**orders, logStreamNames=[stream[:-1]])["events"] == []
     with refused(404, "ResourceNotFoundException"):
         logs.get_log_events(logGroupName=OWN, logStreamName=stream[:-1])
+
+
+def test_a_control_node_whose_clock_is_ahead_deletes_no_later_line(own_cluster):
+    cluster = own_cluster(*SMALL)
+    tenant = cluster.new_tenant()
+    for node in cluster.nodes("control"):
+        restart_with_clock(cluster, node["name"], 50)
+    cluster.until_serving()
+    tenant.deploy()
+    tenant.invoke(event={"print": "order 1"})
+    eventually(lambda: printed(tenant))
+
+    tenant.connect("logs").delete_log_group(logGroupName=OWN)
+
+    eventually(lambda: tenant.invoke(event={"print": "order 2"}) and "order 2" in printed(tenant), within=30)

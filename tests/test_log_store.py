@@ -544,6 +544,26 @@ def test_every_page_is_read_though_a_workers_clock_is_ahead(own_cluster):
     eventually(lambda: kept(tenant) == 3 * MB)
 
 
+def test_following_shows_a_line_that_arrives_after_newer_ones(own_cluster, tmp_path):
+    cluster, output = own_cluster(*SMALL), tmp_path / "output"
+    say(tenant := printer(cluster), "punctual")
+    command = [cluster.binary, "logs", "sample", "--follow"]
+
+    with output.open("w") as file, subprocess.Popen(command, env=tenant.env, stdout=file) as following:
+        try:
+            eventually(lambda: "punctual" in output.read_text())
+            restart_with_clock(cluster, "worker-0", -300)
+            cluster.until_serving()
+            for text in "belated", "last":
+                say(tenant, text)
+                eventually(lambda text=text: text in output.read_text())
+        finally:
+            following.kill()
+
+    assert [line.split()[-1] for line in output.read_text().splitlines()] == ["punctual", "belated", "last"]
+    assert printed(tenant) == ["belated", "last", "punctual"]
+
+
 def test_a_logs_pages_are_in_order_of_time(own_cluster):
     cluster = own_cluster(*SMALL)
     tenant = cluster.new_tenant()

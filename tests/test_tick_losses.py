@@ -180,15 +180,22 @@ def test_no_trigger_runs_a_tenant_whose_restore_was_cut_short(own_cluster, tmp_p
 
     # Keys are restored last, in order, and a hundred at a time.
     first = min(sum(at_once(20, keys), []), key=lambda caller: caller.access_key_id)
-    arguments, new = back_up_and_stop(old, tmp_path), own_cluster(*SMALL)
-    follow(first, new)
-    with restoring(new, arguments, until=lambda: first.http("GET", KEYS).status == 200) as restore:
-        restore.kill()
+    arguments = back_up_and_stop(old, tmp_path)
 
-    ticks = new.metric("dispatcher", "lanternfish_ticks_total")
-    is_cut_short = first.http("DELETE", "/2015-03-31/functions/none").status == 503
-    assert not (ticks and is_cut_short)
-    new.cli(*arguments, check=is_cut_short)
+    def half_restored():
+        """On a busy machine the restore can finish within one step."""
+        new = own_cluster(*SMALL)
+        follow(first, new)
+        with restoring(new, arguments, until=lambda: first.http("GET", KEYS).status == 200) as restore:
+            restore.kill()
+        return new if first.http("DELETE", "/2015-03-31/functions/none").status == 503 else new.down()
+
+    new = eventually(half_restored, within=120)
+
+    # A dispatcher would have noticed the overdue tick by then.
+    time.sleep(8)
+    assert not new.metric("dispatcher", "lanternfish_ticks_total")
+    new.cli(*arguments)
     eventually(lambda: new.metric("dispatcher", "lanternfish_ticks_total"))
 
 

@@ -13,9 +13,11 @@ backup may hold are recorded.
 
 **Cost:** An empty object for each backup, and for each such key and control node.
 
-**Not done, or tried in vain:** If the bucket is lost with etcd, nothing is left that knows. A revocation is also missed if every
-control node stops before the bucket has taken it.
+**Not done, or tried in vain:** If the bucket is lost with etcd, nothing is left that knows.
 Comparing the keys once a second missed one that was made, saved and revoked within that second.
 
 **A gap in that fix,** found by a model testing the operator's tools: a new cluster in the same bucket has another prefix, and so saw no record. A restore now derives the old prefix from the old seal key,
 and copies the record first. The test is in `tests/test_bucket_losses.py`.
+
+**Another,** from the same model: revocations that the bucket had yet to take were only in memory. They now wait on each control node's disk too, so one is missed only if all of those die within the moment
+before that write, or lose their disks. The test is in the same file.

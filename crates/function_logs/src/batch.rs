@@ -45,6 +45,13 @@ impl Batch {
         postcard::from_bytes(&self.entries).unwrap_or_default()
     }
 
+    /// The time of one of its lines, as its group's limits take it. A worker whose clock is behind must not have new lines
+    /// fall before a deletion, so one that is stored late counts from then.
+    pub fn time_for_limits(&self, line_ms: u64) -> u64 {
+        let usual_delay_ms = if self.is_reports { 6000 } else { 500 };
+        line_ms.max(self.position.unix_ms().saturating_sub(usual_delay_ms))
+    }
+
     pub fn is_valid(&self) -> bool {
         model::is_name(&self.function, 64) && self.entries.len() <= 2 * BATCH_BYTES
     }

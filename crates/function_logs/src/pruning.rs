@@ -30,7 +30,9 @@ pub fn erase_ended(batch: &mut Batch, rules: &Rules, is_past_retention: bool) ->
     let (mut entries, mut has_erased) = (batch.entries(), false);
     batch.times = Times::NONE;
     for entry in entries.iter_mut().filter(|entry| **entry != ERASED) {
-        if entry.unix_ms < rules.limit(batch.log, entry.stream).oldest(is_past_retention) {
+        if batch.time_for_limits(entry.unix_ms)
+            < rules.limit(batch.log, entry.stream).oldest(is_past_retention)
+        {
             (*entry, has_erased) = (ERASED, true);
         } else {
             batch.times = batch.times.union(Times::of(entry));
@@ -98,6 +100,7 @@ impl Pruner {
             let index: Index = fetched.decode(seal, &segment.index_range())?;
             let none = GroupLimits::default();
             Ok(index.times().any(|(log, function, times)| {
+                let times = Times { last_ms: times.last_ms.max(segment.bounds.last.unix_ms()), ..times };
                 let limits = rules.of_function(log, function).unwrap_or(&none);
                 let earlier = applied.as_ref().map(|it| it.of_function(log, function).unwrap_or(&none));
                 // Nothing says by which rules a predecessor thinned it.

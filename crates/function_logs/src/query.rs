@@ -87,8 +87,9 @@ impl Filter {
     pub fn lines_in(&self, batch: &Batch) -> impl Iterator<Item = (u64, LogLine)> {
         let limits = self.query.functions().find(|(function, _)| *function == batch.function);
         let is_within_limits = move |line: &LogLine| {
-            limits
-                .is_some_and(|(_, it)| line.unix_ms >= it.of(line.stream).oldest(batch.position <= self.past))
+            limits.is_some_and(|(_, it)| {
+                batch.time_for_limits(line.unix_ms) >= it.of(line.stream).oldest(batch.position <= self.past)
+            })
         };
         let is_wanted = batch.log == self.query.log
             && limits.is_some()

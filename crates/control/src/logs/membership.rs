@@ -117,7 +117,7 @@ fn limits_of(account: &Account, function: &str, now: u64, is_wanted: impl Fn(&st
     let elsewhere = published.map(|it| (it.number, it.log_group())).filter(|(_, group)| *group != first);
     let untagged_versions =
         elsewhere.map(|(number, group)| (number, limit(&group).not_before(hidden_before))).collect();
-    // A function that is deleted leaves no record of its own group.
+    // A function that is deleted may leave no record of its own group.
     names.extend(Some(own_group(function)).filter(|own| account.resource::<LogGroup>(own).is_some()));
     names.insert(first);
 
@@ -171,16 +171,19 @@ pub fn keep_hidden(
         hidden_before_unix_ms,
         ..LogGroup::default()
     };
-    if present == next.unwrap_or_else(|| own_group(function)) {
+    let is_tagging = wire::cluster_version() >= LogGroupTag::SINCE;
+    // It may be made again with another group.
+    let leaves_created_group = next.is_none() && is_tagging && is_created(account, &present);
+    if !leaves_created_group && present == next.unwrap_or_else(|| own_group(function)) {
         return Ok(());
     }
     let hidden = oldest_untagged(account, function, &present);
-    if account.functions.contains_key(function) && wire::cluster_version() >= LogGroupTag::SINCE {
+    if account.functions.contains_key(function) && is_tagging {
         let name = format!("{FORMER}{function}:{present}");
         let first = account.resource::<LogGroup>(&name).map_or(now, |it| it.created_unix_ms);
         let stays = account.functions[function].published.values().any(|it| it.log_group() == present);
         save(caller, account, &name, record(first, if stays { STILL_WRITING } else { now }))?;
-    } else if hidden > 0 {
+    } else if hidden > 0 && departures(account, &format!("{function}:")).next().is_none() {
         save(caller, account, &format!("{FORMER}{function}"), record(0, hidden))?;
     }
     Ok(())

@@ -25,7 +25,9 @@ impl Cluster {
             ..GroupLimits::default()
         };
         let (tagged, functions) = (limits.tagged.clone(), [("sample".into(), limits)].into());
-        let tenants = Arc::new([(LOG, Arc::new(TenantLimits { longest_days, tagged, functions }))].into());
+        let tenants = Arc::new(
+            [(LOG, Arc::new(TenantLimits { longest_days, tagged, functions, ..Default::default() }))].into(),
+        );
         self.rules.send_replace(Rules { as_of_ms: 0, longest_days, tenants });
     }
 
@@ -89,7 +91,7 @@ async fn each_line_is_stored_for_its_own_groups_retention() {
 }
 
 #[tokio::test]
-async fn a_deleted_groups_lines_are_erased_even_if_they_arrive_later_and_no_others() {
+async fn a_deleted_groups_lines_are_erased_and_no_new_one_whose_workers_clock_is_behind() {
     let cluster = Cluster::new();
     let node = cluster.node();
     let entries = [cluster.line_in("deleted", "secret"), cluster.line_in("plain", "kept")];
@@ -100,12 +102,13 @@ async fn a_deleted_groups_lines_are_erased_even_if_they_arrive_later_and_no_othe
     cluster.set_limit("deleted", Limit::default().not_before(cluster.now()), 0);
 
     until_only(&node, &["kept"]).await;
-    let late = [entries[0].clone(), cluster.line_in("deleted", "new")];
+    cluster.skip(1000);
+    let late = [LogEntry { unix_ms: cluster.now() - 40_000, ..cluster.line_in("deleted", "new") }];
     send(&node, &cluster.batch(LOG, "sample", &late)).await;
     until_only(&node, &["kept", "new"]).await;
     let successor = cluster.node();
     send(&successor, &batch).await;
-    assert_eq!(read(&successor, all()).await, ["kept", "new"]);
+    assert_eq!(read(&successor, all()).await, ["new", "kept"]);
 }
 
 #[tokio::test]
