@@ -54,7 +54,7 @@ def test_up_follows_a_down_that_was_cut_short(own_cluster):
     tenant.deploy()
     with ThreadPoolExecutor() as pool:
         # This keeps the front-end and the worker from ending at once.
-        pool.submit(tenant.invoke, event={"sleep": 5})
+        pool.submit(tenant.invoke, event={"sleep_ms": 5000})
         eventually(lambda: cluster.status()["partitions"][0]["running"])
         with subprocess.Popen([BINARY, "down", "--dir", cluster.dir]) as down:
             eventually(lambda: not is_ready(worker))
