@@ -6,12 +6,17 @@
 
 **Cause:** Scripts run in the copy that is packed, which has no hidden files.
 
-**Fix:** If the install fails, the hidden folders that the scripts name are lent to the copy, and removed before packing. `deploy` refuses if a script writes into one.
+A script that can do without the file, as with `cp .config/price . || true`, silently does.
 
-**A first fix always lent them,** and so dropped what a script had built in `.build/`. A model that tested it found the broken version live (`test_what_an_install_script_builds_in_a_hidden_folder_is_not_dropped`).
+**Fix:** None. `!.husky` in `.lanternfishignore` gets round it. Two attempts lent the hidden folders that scripts name, and removed them before packing. A model that tested them broke both:
 
-**Not chosen:** Lending all hidden files would show `.env` to every package's scripts.
+| Attempt | What went live |
+|---|---|
+| Always lend them | A function without what its script had built in `.build/`. Refusing writes would miss a tool that finds its output there, and builds nothing |
+| Lend them once an install has failed | A file that the script had edited twice |
 
-**Test:** `test_deploy_sources.py::test_an_install_script_can_run_a_hidden_file`.
+Either is worse than a refusal, so both are undone. Lending all hidden files would show `.env` to every package's scripts.
 
-**Cost:** Such a project is installed twice.
+**Test:** `test_deploy_sources.py::test_an_install_script_can_run_a_hidden_file` and `test_an_install_script_sees_a_hidden_file_that_it_can_do_without`, both expected to fail.
+
+**Cost:** None.

@@ -1,13 +1,11 @@
 //! Installs a Node project's packages afresh, in a copy of it. Where npm would find other packages there than the project's
 //! own tools do, this refuses, since a stranger may have published the same names.
 
-use std::collections::BTreeSet;
 use std::path::{Component, Path, PathBuf};
 use std::process::Command;
-use std::time::UNIX_EPOCH;
 use std::{env, fs};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, bail};
 use ignore::WalkBuilder;
 use indicatif::ProgressBar;
 use model::Runtime;
@@ -88,62 +86,17 @@ pub fn install(folder: &Path, runtime: Runtime, stage: &Path, progress: &Progres
     let scripts_may_need_tools = has_members
         || manifest.get("devDependencies").is_some()
             && OWN_SCRIPTS.iter().any(|name| manifest["scripts"].get(name).is_some());
-    let install = || match npm(&[verb, "--omit=dev"]) {
+    match npm(&[verb, "--omit=dev"]) {
         Err(_) if scripts_may_need_tools => {
             npm(&[verb, "--include=dev"])?;
-            npm(&["prune", "--omit=dev", "--ignore-scripts"])
+            npm(&["prune", "--omit=dev", "--ignore-scripts"])?
         }
-        done => done,
+        done => done?,
     };
-    if let Err(error) = install() {
-        let hidden = hidden_folders(&folder, &manifest, stage);
-        ensure!(!hidden.is_empty(), error);
-        while_lending(&hidden, &folder, stage, install)?;
-    }
     copies.iter().try_for_each(fs::remove_file)?;
     // It names the stage, which differs every time.
     _ = fs::remove_file(stage.join("node_modules/.package-lock.json"));
     remove_bin_links(stage)
-}
-
-/// Those that the project's scripts name, as in `node .husky/install.mjs`, and that the stage lacks.
-fn hidden_folders<'a>(folder: &Path, manifest: &'a Value, stage: &Path) -> BTreeSet<&'a str> {
-    let scripts = manifest["scripts"].as_object().into_iter().flatten().filter_map(|(_, it)| it.as_str());
-    let words =
-        scripts.flat_map(|script| script.split(|it: char| it.is_whitespace() || "\"'=;&|()".contains(it)));
-    let names = words.filter_map(|word| word.trim_start_matches("./").split('/').next());
-    let hidden = names.filter(|name| name.starts_with('.') && *name != ".git");
-    hidden.filter(|name| folder.join(name).is_dir() && !stage.join(name).exists()).collect()
-}
-
-/// The folders are not deployed, so this fails if a script builds anything in them.
-fn while_lending(
-    names: &BTreeSet<&str>,
-    folder: &Path,
-    stage: &Path,
-    install: impl Fn() -> Result<String>,
-) -> Result<()> {
-    let files = |root: &Path, name: &str| {
-        let entries = WalkBuilder::new(root.join(name)).standard_filters(false).follow_links(true).build();
-        Vec::from_iter(entries.flatten().map(|entry| entry.into_path()).filter(|path| path.is_file()))
-    };
-    for source in names.iter().flat_map(|name| files(folder, name)) {
-        let copy = stage.join(source.strip_prefix(folder)?);
-        fs::create_dir_all(copy.with_file_name(""))?;
-        fs::copy(source, &copy)?;
-        fs::File::open(copy)?.set_modified(UNIX_EPOCH)?;
-    }
-    install()?;
-    for name in names.iter().filter(|name| stage.join(name).exists()) {
-        ensure!(
-            files(stage, name)
-                .iter()
-                .all(|it| it.metadata().and_then(|it| it.modified()).ok() == Some(UNIX_EPOCH)),
-            "the install scripts write into {name}, which is left out; delete it, or add the line `!{name}` to {IGNORE_FILE}"
-        );
-        fs::remove_dir_all(stage.join(name))?;
-    }
-    Ok(())
 }
 
 /// npm reads nothing from settings in UTF-16, and does not say so.
