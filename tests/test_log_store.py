@@ -193,7 +193,10 @@ def test_and_while_the_bucket_is_full_or_down(own_cluster, tmp_path):
             with suppress(OSError):
                 (logs / "other").write_bytes(bytes(64 * MB))
             eventually(lambda: failures() >= 4)
-            assert printed(diary.tenant)[: len(diary.given)] == diary.given
+            refusal = diary.tenant.cli("logs", "sample", check=False).stderr
+            until = re.search(r"waiting for the bucket.* read until (\S+Z)", refusal)[1]
+            stored = json_lines(diary.tenant, "logs", "sample", "--until", until)
+            assert [line["message"] for line in stored][: len(diary.given)] == diary.given
             (logs / "other").unlink()
             diary.until_more_is_read()
 

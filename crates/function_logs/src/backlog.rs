@@ -1,5 +1,5 @@
 //! The appends that a holder has yet to store. While it is behind, a new read waits for them, so that a slow bucket or a
-//! takeover makes the read late and not short.
+//! takeover makes the read late, or fails it, and never leaves it short.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 
+use crate::reader::Gap;
 use crate::tuning::{CATCH_UP_TIMEOUT, RESEND_TIME, SLOW_APPEND};
 
 #[derive(Default)]
@@ -17,21 +18,19 @@ pub struct Backlog {
 
 #[derive(Default)]
 struct State {
-    /// When each append arrived, in that order.
-    arrivals: BTreeMap<u64, Instant>,
+    /// When each append arrived, in that order, and the time of its oldest line.
+    arrivals: BTreeMap<u64, (Instant, u64)>,
     /// Until then, workers may still be sending lines that they had to hold back.
     resent_by: Option<Instant>,
-    /// Reads go on without waiting while the bucket takes no writes.
-    is_failing: bool,
 }
 
 /// An append, until this is dropped.
 pub struct Pending<'a>(&'a Backlog, u64);
 
 impl Backlog {
-    pub fn begin_append(&self) -> Pending<'_> {
+    pub fn begin_append(&self, first_ms: u64) -> Pending<'_> {
         let number = self.appends.fetch_add(1, Ordering::Relaxed);
-        self.state.send_modify(|state| _ = state.arrivals.insert(number, Instant::now()));
+        self.state.send_modify(|state| _ = state.arrivals.insert(number, (Instant::now(), first_ms)));
         Pending(self, number)
     }
 
@@ -39,26 +38,28 @@ impl Backlog {
         self.state.send_modify(|state| state.resent_by = Some(Instant::now() + RESEND_TIME));
     }
 
-    pub fn set_failing(&self, is_failing: bool) {
-        self.state.send_modify(|state| state.is_failing = is_failing);
-    }
-
-    /// Returns at once unless the holder is behind.
-    pub async fn catch_up(&self) {
+    /// For a read of the lines up to `until_ms`. Returns at once unless the holder is behind with any that are so old. They may be
+    /// of any function, since a worker holds back all of a shard's lines behind those that it has sent.
+    pub async fn catch_up(&self, until_ms: Option<u64>) -> Result<(), Gap> {
+        let until_ms = until_ms.unwrap_or(u64::MAX);
         let catch_up = async {
-            self.until_stored(Instant::now() - SLOW_APPEND).await;
+            self.until_stored(Instant::now() - SLOW_APPEND, until_ms).await;
             let Some(resent_by) = self.state.borrow().resent_by else { return };
             if Instant::now() < resent_by {
                 sleep_until(resent_by).await;
             }
-            self.until_stored(resent_by).await;
+            self.until_stored(resent_by, until_ms).await;
         };
-        _ = timeout(CATCH_UP_TIMEOUT, catch_up).await;
+        let is_behind = timeout(CATCH_UP_TIMEOUT, catch_up).await.is_err();
+        let oldest_ms = self.state.borrow().arrivals.values().map(|(_, first_ms)| *first_ms).min();
+        oldest_ms
+            .filter(|_| is_behind)
+            .map_or(Ok(()), |oldest_ms| Err(Gap::Waiting(oldest_ms.saturating_sub(1))))
     }
 
-    async fn until_stored(&self, arrived_by: Instant) {
+    async fn until_stored(&self, arrived_by: Instant, until_ms: u64) {
         let is_over =
-            |it: &State| it.is_failing || it.arrivals.values().next().is_none_or(|at| *at > arrived_by);
+            |it: &State| it.arrivals.values().all(|(at, first_ms)| *at > arrived_by || *first_ms > until_ms);
         _ = self.state.subscribe().wait_for(is_over).await;
     }
 }
@@ -67,7 +68,7 @@ impl Drop for Pending<'_> {
     fn drop(&mut self) {
         self.0.state.send_modify(|state| {
             // Its worker has sent the shard nothing since.
-            if state.arrivals.remove(&self.1).is_some_and(|arrived| arrived.elapsed() >= SLOW_APPEND) {
+            if state.arrivals.remove(&self.1).is_some_and(|(arrived, _)| arrived.elapsed() >= SLOW_APPEND) {
                 state.resent_by = Some(Instant::now() + RESEND_TIME);
             }
         });
@@ -87,13 +88,13 @@ mod tests {
         let worker = async {
             for (sent, stored) in [(0, 300), (400, 2500), (2600, 3500), (3600, 3900)] {
                 at(sent).await;
-                let _pending = backlog.begin_append();
+                let _pending = backlog.begin_append(sent);
                 at(stored).await;
             }
         };
         let read = async |ms| {
             at(ms).await;
-            backlog.catch_up().await;
+            backlog.catch_up(None).await.unwrap();
             began.elapsed().as_millis()
         };
 

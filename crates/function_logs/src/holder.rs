@@ -9,7 +9,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -89,7 +89,14 @@ impl Holder {
     /// Returns once each batch, or a notice that it was over the quota, is in the bucket exactly once.
     pub async fn append(&self, batches: Vec<Batch>, is_copy: bool) -> Result<Arc<OverQuota>> {
         let (confirm, confirmed) = oneshot::channel();
-        let (batches, _pending) = (Arc::new(Mutex::new(batches)), self.backlog.begin_append());
+        let first_ms = batches.iter().map(|batch| batch.times.first_ms).min();
+        let _pending = first_ms.map(|first_ms| self.backlog.begin_append(first_ms));
+        // A copy frees as much as it takes.
+        while !is_copy && !self.storage.bucket.has_room_for_logs() && !self.has_ended() {
+            report_failure("store_logs", "bucket", &anyhow!("its disk is too full for more logs"));
+            sleep(FULL_DISK_INTERVAL).await;
+        }
+        let batches = Arc::new(Mutex::new(batches));
         _ = self.appends.send(Append { batches: Arc::downgrade(&batches), is_copy, confirm }).await;
         confirmed.await.context("the batches could not be stored")
     }
@@ -108,7 +115,6 @@ impl Holder {
         let mut pause = RETRY_INTERVAL;
         let segment = loop {
             let written = self.storage.put(&whole, is_copy).await;
-            self.backlog.set_failing(written.is_err());
             match self.check_claim().await.and(written) {
                 Ok(segment) => break segment,
                 Err(error) if self.has_ended() => return Err(error),

@@ -45,6 +45,8 @@ pub enum Gap {
     Missing(u64),
     #[error("Part of the log is missing or damaged, perhaps for now. Retry later, or read from {}", log_time(*.0))]
     Unreadable(u64),
+    #[error("The newest lines are waiting for the bucket, which is slow or full. Retry later, or read until {}", log_time(*.0))]
+    Waiting(u64),
 }
 
 /// Tells the operator which object is damaged, and the tenant which reads don't need it.

@@ -111,7 +111,8 @@ pub async fn keep_shards_held(node: Node) {
         sleep(SWEEP_INTERVAL).await;
         for shard in Shard::all() {
             if let Some(&log) = (node.store.storage.rules)(shard).tenants.keys().next() {
-                let nothing = LogQuery { log, from_ms: Some(u64::MAX), ..LogQuery::default() };
+                let nothing =
+                    LogQuery { log, from_ms: Some(u64::MAX), until_ms: Some(0), ..LogQuery::default() };
                 node.call(Request::Page(nothing), Bytes::new()).await;
             }
         }

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, ensure};
 use bytes::Bytes;
 use tokio::sync::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use wire::report_failure;
 
 use crate::batch::{Batch, Source};
@@ -15,7 +15,7 @@ use crate::messages::{Reply, Request};
 use crate::reader::Gap;
 use crate::shard::{Position, Shard};
 use crate::storage::Storage;
-use crate::tuning::{APPEND_TIMEOUT, FULL_DISK_INTERVAL, READ_TIMEOUT, SHARDS};
+use crate::tuning::{APPEND_TIMEOUT, READ_TIMEOUT, SHARDS};
 use crate::{compaction, page, streams};
 
 pub struct Store {
@@ -81,11 +81,6 @@ impl Store {
 async fn attempt(holder: &Holder, request: &Request, payload: &Bytes) -> Result<Reply> {
     match request {
         &Request::Append { shard, source } => {
-            // A migration frees more than it takes.
-            while source != Source::MIGRATION && !holder.storage.bucket.has_room_for_logs() {
-                report_failure("store_logs", "bucket", &anyhow!("its disk is too full for more logs"));
-                sleep(FULL_DISK_INTERVAL).await;
-            }
             let mut batches: Vec<Batch> = postcard::from_bytes(payload)?;
             for batch in &mut batches {
                 ensure!(batch.is_valid() && Shard::of(batch.log) == shard, "a worker sent a malformed batch");
@@ -102,13 +97,13 @@ async fn attempt(holder: &Holder, request: &Request, payload: &Bytes) -> Result<
         Request::Page(query) => {
             // A token gets late lines with a later page.
             if query.cursor.is_none() && query.arrived_since == Position::default() {
-                holder.backlog.catch_up().await;
+                holder.backlog.catch_up(query.until_ms).await?;
             }
             holder.check_claim().await?;
             Ok(Reply::Page(page::read(holder, query.clone()).await?.into()))
         }
         Request::Streams(query) => {
-            holder.backlog.catch_up().await;
+            holder.backlog.catch_up(query.until_ms).await?;
             holder.check_claim().await?;
             streams::read(holder, query.clone()).await.map(Reply::Streams)
         }
