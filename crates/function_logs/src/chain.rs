@@ -55,9 +55,14 @@ impl Chain {
 
     /// The end of each stretch whose segments are missing, oldest first.
     pub fn gaps(&self) -> impl Iterator<Item = Position> {
+        self.missing().map(|gap| gap.end)
+    }
+
+    /// Those stretches, each from the end of the segment before it.
+    pub fn missing(&self) -> impl Iterator<Item = std::ops::Range<Position>> {
         let ends = std::iter::once(self.floor).chain(self.segments.iter().map(|segment| segment.bounds.last));
         let starts = self.segments.iter().map(|segment| segment.bounds.after);
-        ends.zip(starts).filter(|(end, start)| end != start).map(|(_, start)| start)
+        ends.zip(starts).filter(|(end, start)| end != start).map(|(end, start)| end..start)
     }
 
     /// The segments that end later than `position`.

@@ -13,6 +13,7 @@ use model::{LogEntry, LogLine, log_time};
 use serde::{Deserialize, Serialize};
 
 use crate::LogQuery;
+use crate::chain::Chain;
 use crate::holder::Holder;
 use crate::query::Filter;
 use crate::reader::{Collector, LineNumber, candidates, scan};
@@ -72,15 +73,26 @@ impl LogCursor {
     }
 }
 
+/// A missing segment may have late lines of any earlier time. So a read that ends before it gets the lines that were stored before it,
+/// and then a token for those that arrived since, which is refused while the segment is missing.
 pub async fn read(holder: &Holder, query: LogQuery) -> Result<LogPage> {
-    let (filter, page, segments) = {
+    let (filter, page, segments, gap) = {
         let chain = holder.chain.borrow();
         let filter = Filter::new(query, &chain, holder.storage.horizon())?;
-        let page = PageBuilder::new(&filter.query, filter.floor, chain.head());
-        let segments = candidates(&chain, &filter, page.skips_until())?;
-        (filter, page, segments)
+        let gap = gap_after(&chain, &filter);
+        let page = PageBuilder::new(&filter.query, filter.floor, gap.unwrap_or(chain.head()));
+        let segments = candidates(&chain, &filter, page.skips_until(), page.end)?;
+        (filter, page, segments, gap)
     };
-    Ok(scan(holder, segments.clone(), filter, page).await?.finish(&segments))
+    let page = scan(holder, segments.clone(), filter, page).await?.finish(&segments);
+    Ok(LogPage { next: page.next.or((gap == Some(page.arrived)).then_some(page.forward)), ..page })
+}
+
+/// Where the first gap begins, if the read's range ends by then, and it has yet to get there.
+fn gap_after(chain: &Chain, Filter { query, times, floor, .. }: &Filter) -> Option<Position> {
+    let reached = query.cursor.unwrap_or_default().start.max(query.arrived_since).max(*floor);
+    let start = chain.missing().find(|gap| gap.end > *floor)?.start;
+    (!query.is_backward && reached < start && times.last_ms <= start.unix_ms()).then_some(start)
 }
 
 /// Keeps the first of the lines that it is given, or the last, as far as they fit in a page.

@@ -41,8 +41,8 @@ pub trait Collector: Send + 'static {
 /// A read would lack lines. The message is for the tenant.
 #[derive(Debug, thiserror::Error)]
 pub enum Gap {
-    #[error("Part of the log is missing from the bucket, perhaps for now. Retry later, or read from {}", log_time(*.0))]
-    Missing(u64),
+    #[error("Part of the log is missing from the bucket, perhaps for now. Retry later, or read from {} or until {}", log_time(*.0), log_time(*.1))]
+    Missing(u64, u64),
     #[error("Part of the log is missing or damaged, perhaps for now. Retry later, or read from {}", log_time(*.0))]
     Unreadable(u64),
     #[error("The newest lines are waiting for the bucket, which is slow or full. Retry later, or read until {}", log_time(*.0))]
@@ -57,13 +57,20 @@ fn explain(error: anyhow::Error, segment: Segment) -> anyhow::Error {
     }
 }
 
-/// The segments that may have lines for a read of what arrived after `since`, oldest first.
-pub fn candidates(chain: &Chain, filter: &Filter, since: Position) -> Result<Vec<Segment>, Gap> {
+/// The segments that may have lines for a read of what arrived after `since`, and by `until`.
+pub fn candidates(
+    chain: &Chain,
+    filter: &Filter,
+    since: Position,
+    until: Position,
+) -> Result<Vec<Segment>, Gap> {
     let since = since.max(filter.query.arrived_since).max(filter.floor);
-    let whole_from_ms =
-        chain.gaps().last().filter(|end| *end > since).map(|end| end.unix_ms() + 2 * MAX_CLOCK_SKEW_MS);
-    if let Some(whole_from_ms) = whole_from_ms.filter(|ms| filter.times.first_ms < *ms) {
-        return Err(Gap::Missing(whole_from_ms));
+    let gaps = || chain.missing().filter(|gap| gap.end > since && gap.start < until);
+    if let Some((first, last)) = gaps().next().zip(gaps().last()) {
+        let whole_from_ms = last.end.unix_ms() + 2 * MAX_CLOCK_SKEW_MS;
+        if filter.times.first_ms < whole_from_ms {
+            return Err(Gap::Missing(whole_from_ms, first.start.unix_ms()));
+        }
     }
     Ok(chain
         .since(since)

@@ -23,7 +23,7 @@ pub struct LogStreamSpan {
 
 pub async fn read(holder: &Holder, query: LogQuery) -> Result<Vec<LogStreamSpan>> {
     let filter = Filter::new(query, &holder.chain.borrow(), holder.storage.horizon())?;
-    let segments = candidates(&holder.chain.borrow(), &filter, Position::default())?;
+    let segments = candidates(&holder.chain.borrow(), &filter, Position::default(), Position(u64::MAX))?;
     Ok(scan(holder, segments, filter, Streams(BTreeMap::new())).await?.finish())
 }
 

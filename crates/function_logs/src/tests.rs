@@ -611,3 +611,23 @@ async fn a_migration_goes_on_without_a_missing_segment_and_repeats_no_line_when_
     sweep(&second).await;
     assert_eq!(read(&second, LogQuery { limit: Some(1), ..all() }).await, ["1", "2", "3"]);
 }
+
+#[tokio::test]
+async fn the_lines_before_a_missing_segment_can_be_read_and_that_read_ends_only_when_it_is_back() {
+    let cluster = Cluster::new();
+    let (first, second) = (cluster.node(), cluster.node());
+    cluster.print(&first, 2, "before").await;
+    cluster.print(&first, 1, "late").await;
+    let restore = cluster.hide(cluster.last_segment(&first).await);
+    cluster.print(&first, 9, "after").await;
+    let mut query = LogQuery { until_ms: Some(5), ..all() };
+
+    let given = page(&second, query.clone()).await.unwrap();
+
+    assert_eq!(texts(&given), ["before"]);
+    query.cursor = given.next;
+    assert!(page(&second, query.clone()).await.unwrap_err().contains("missing"));
+    restore();
+    sweep(&second).await;
+    assert_eq!(read(&second, query).await, ["late"]);
+}
