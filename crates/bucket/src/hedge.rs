@@ -19,6 +19,8 @@ const USUAL_BYTES_PER_S: f64 = 20e6;
 /// A call fails after this, plus the time for its bytes at the lowest rate.
 const CALL_TIMEOUT: Duration = Duration::from_secs(7);
 const MIN_BYTES_PER_S: f64 = 2e6;
+/// As many as a control node takes uploads at once.
+const CALLS_THAT_SHARE_A_STORE: f64 = 8.0;
 /// Even through one endpoint, behind which a new connection may reach another of the store's nodes.
 const MIN_ATTEMPTS: usize = 3;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -49,6 +51,7 @@ pub struct Hedger {
     preferred: Arc<AtomicUsize>,
     min_attempts: usize,
     may_overlap: bool,
+    min_bytes_per_s: f64,
 }
 
 impl Default for Hedger {
@@ -57,6 +60,7 @@ impl Default for Hedger {
             preferred: Arc::new(usize::from(rand::random::<u16>()).into()),
             min_attempts: MIN_ATTEMPTS,
             may_overlap: true,
+            min_bytes_per_s: MIN_BYTES_PER_S,
         }
     }
 }
@@ -69,6 +73,11 @@ impl Hedger {
     /// Makes another attempt only when the last has failed.
     pub fn one_at_a_time(&self) -> Self {
         Self { may_overlap: false, ..self.clone() }
+    }
+
+    /// For a call whose caller watches for the store's silence by itself.
+    pub fn patient(self) -> Self {
+        Self { min_bytes_per_s: MIN_BYTES_PER_S / CALLS_THAT_SHARE_A_STORE, ..self }
     }
 
     pub fn preferred(&self) -> usize {
@@ -107,7 +116,7 @@ impl Hedger {
         F: Future<Output = std::result::Result<T, E>>,
     {
         let (slow, limit) =
-            (hedge_delay(bytes), CALL_TIMEOUT + Duration::from_secs_f64(bytes as f64 / MIN_BYTES_PER_S));
+            (hedge_delay(bytes), CALL_TIMEOUT + Duration::from_secs_f64(bytes as f64 / self.min_bytes_per_s));
         let (first, attempts) = (self.preferred(), endpoints.max(self.min_attempts));
         let (began, mut failure) = (Instant::now(), None);
         let try_after = |pause: Duration, endpoint: usize| {

@@ -44,6 +44,7 @@ const KEYS_PER_PAGE: usize = 1000;
 const USUAL_BYTES: u64 = 8 << 20;
 /// Longer than any caller waits.
 pub const MAX_WRITE_TIME: std::time::Duration = std::time::Duration::from_secs(600);
+const SILENCE_PROBE_INTERVAL: std::time::Duration = std::time::Duration::from_secs(1);
 /// Code may not use the last of a folder's disk, which etcd and events may share: this much, or 3/16 of a small one.
 const RESERVE_BYTES: u64 = 384 << 20;
 
@@ -167,11 +168,13 @@ impl Bucket {
     /// In Garage, a write that is interrupted can replace a confirmed one of the same key, and then be deleted. So this is
     /// not hedged, and goes on if it is dropped or late. Don't write over an object that must be kept.
     pub async fn put(&self, key: &str, contents: Bytes) -> Result<()> {
+        let mut hedger = self.hedger.one_at_a_time();
         if self.folder.is_none() {
             // Finds an endpoint that answers.
             self.size(key).await?;
+            hedger = hedger.patient();
         }
-        let unhedged = Self { hedger: self.hedger.one_at_a_time(), ..self.clone() };
+        let unhedged = Self { hedger, ..self.clone() };
         let bytes = contents.len() as u64;
         let writes = self.writes.clone();
         let write = move |store: Arc<dyn ObjectStore>, path| {
@@ -190,7 +193,20 @@ impl Bucket {
                 }
             }
         };
-        unhedged.call("put", key, bytes, write).await
+        tokio::select! {
+            outcome = unhedged.call("put", key, bytes, write) => outcome,
+            silence = self.until_silent(key), if self.folder.is_none() => Err(silence),
+        }
+    }
+
+    /// A write shows no progress, so small calls beside it tell a busy store from one that hangs.
+    async fn until_silent(&self, key: &str) -> Error {
+        loop {
+            tokio::time::sleep(SILENCE_PROBE_INTERVAL).await;
+            if let Err(silence @ Error::Timeout(_)) = self.size(key).await {
+                return silence;
+            }
+        }
     }
 
     /// Returns when none of this node's writes by [`put`](Self::put) is going on, even of those whose calls have ended.
@@ -364,15 +380,39 @@ fn unless_absent<T>(outcome: object_store::Result<T>) -> object_store::Result<Op
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
+    use object_store::memory::InMemory;
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
+
     use super::*;
+
+    fn slow_bucket(seconds_per_put: u64) -> (Bucket, Arc<ThrottledStore<InMemory>>) {
+        let slow =
+            ThrottleConfig { wait_put_per_call: Duration::from_secs(seconds_per_put), ..Default::default() };
+        let store = Arc::new(ThrottledStore::new(InMemory::new(), slow));
+        (Bucket::new(Arc::new([store.clone() as _]), None, "memory".into()), store)
+    }
+
+    #[tokio::test]
+    async fn a_large_write_waits_for_a_busy_store_and_not_for_one_that_falls_silent() {
+        let ((busy, _), (hung, store)) = (slow_bucket(13), slow_bucket(13));
+        let hang = async {
+            while hung.writes.is_closed() {
+                tokio::task::yield_now().await;
+            }
+            store.config_mut(|config| config.wait_get_per_call = Duration::from_secs(60));
+        };
+        let write = async |bucket: &Bucket, mb: usize| bucket.put("key", vec![0; mb << 20].into()).await;
+
+        let outcomes = tokio::join!(write(&busy, 8), write(&hung, 40), hang);
+
+        assert!(matches!(outcomes, (Ok(()), Err(Error::Timeout(_)), ())), "{outcomes:?}");
+    }
 
     #[tokio::test]
     async fn a_write_whose_call_was_given_up_can_be_waited_for() {
-        use object_store::throttle::{ThrottleConfig, ThrottledStore};
-        let slow =
-            ThrottleConfig { wait_put_per_call: std::time::Duration::from_secs(2), ..Default::default() };
-        let store = ThrottledStore::new(object_store::memory::InMemory::new(), slow);
-        let bucket = Bucket::new(Arc::new([Arc::new(store) as _]), None, "memory".into());
+        let (bucket, _) = slow_bucket(2);
         let until_begun = async {
             while bucket.writes.is_closed() {
                 tokio::task::yield_now().await;
