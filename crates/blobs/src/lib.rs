@@ -7,6 +7,7 @@ pub mod encrypted;
 mod inheritance;
 pub mod migration;
 pub mod presigned;
+pub mod scrub;
 
 pub use code::CodeStore;
 pub use collection::unused_code_lifetime;

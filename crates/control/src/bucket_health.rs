@@ -19,7 +19,7 @@ pub struct BucketHealth {
 }
 
 impl BucketHealth {
-    /// Probes the bucket, collects unused code and records revoked keys from now on.
+    /// Probes the bucket, checks and collects code, and records revoked keys from now on.
     pub fn watch(
         config: &NodeConfig,
         bucket: Bucket,
@@ -31,6 +31,7 @@ impl BucketHealth {
             mirror.clone(),
             config.data_dir.clone(),
         ));
+        blobs::scrub::start(bucket.clone(), mirror.clone(), &config.settings);
         let missing_code = blobs::collection::start(bucket.clone(), mirror, is_migrated, &config.settings);
         let (location, node) = (bucket.location().to_owned(), config.node.name.clone());
         let (report, error) = watch::channel(None);
