@@ -84,6 +84,18 @@ def test_and_after_its_runtime_is_changed_and_changed_back(own_cluster):
         assert tenant.invoke().result == 7
 
 
+def test_damaged_code_is_named_before_anything_needs_it(own_cluster):
+    cluster = own_cluster(*SMALL, "--set=unused_code_retention_s=15")
+    cluster.cli("node", "stop", "worker-0")
+    cluster.new_tenant().deploy(runtime="nodejs22.x")
+    (file,) = stored_zips(cluster)
+
+    file.write_bytes(file.read_bytes()[::-1])
+
+    cluster.cli("node", "restart", "control-0")
+    eventually(lambda: file.name in cluster.cli("status", check=False).stdout)
+
+
 def test_a_revocation_during_an_outage_is_recorded_though_the_control_nodes_restart(own_cluster):
     cluster = own_cluster(*SMALL)
     tenant = cluster.new_tenant()

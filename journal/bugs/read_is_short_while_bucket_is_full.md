@@ -1,0 +1,16 @@
+# A read of a log was short while the bucket was full or slow
+
+**Found by:** The audit, in which three reads lacked a line 3 s after its run, and a model testing the bucket.
+
+**Showed:** With a full bucket, a read answered 200 without any line that had been printed since.
+
+**Cause:** A read waited for slow appends, but went ahead after 10 s, at once if the last write had failed, and never knew of appends that waited for room on a folder's disk.
+One write that fails on a hung Garage node is enough. The audit's records were not kept, so that this was its cause is likely and not shown.
+
+**Fix:** Every waiting append counts, and a read that still has one in its range after 10 s gets 503, with the time until which the log is whole.
+
+**Test:** `test_and_while_the_bucket_is_full_or_down`. It had asked for the short answer. It now asks for the refusal, and for the same lines from a read that ends at the time named.
+
+**Cost:** While the bucket is full, a read needs an end time.
+
+**What can't be fixed:** Lines that wait on a worker which no control node hears. That looks like an idle or dead worker, so reads would have to fail whenever one is down. They get a notice after a minute.

@@ -1,0 +1,13 @@
+# An upload failed on a busy bucket, and waited long for a hung one
+
+**Found by:** It was on record in `journal/many-machines.md`: 64 uploads of 22 MB at once got 503 after 18 s.
+
+**Cause:** A write had a total time, of 7 s and 0.5 s for each MB. That was too short for writes that share a store, and for 50 MB it was 32 s where 8 are promised if the bucket is down.
+
+**Fix:** Beside each write to S3 runs a `HEAD` every second. The write fails when one of those has gone unanswered for 7 s, and otherwise has eight times as long for its bytes.
+
+**Test:** `a_large_write_waits_for_a_busy_store_and_not_for_one_that_falls_silent`. The 64 uploads were not repeated.
+
+**Cost:** A deploy to a slow bucket waits longer for its 503.
+
+**Not done:** A folder keeps its total time. How fast Garage refills an emptied node is Garage's setting, which `docs/bucket.md` gives.
