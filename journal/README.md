@@ -150,20 +150,24 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 **Open**
 
+- [backup_has_no_logs_or_events](bugs/backup_has_no_logs_or_events.md): Open: a backup has no logs or queued events, and two lost disks lose data
 - [booking_ignores_memory](bugs/booking_ignores_memory.md): A booking is confirmed with no check of workers' memory
 - [busy_worker_hides_a_timeout](bugs/busy_worker_hides_a_timeout.md): A busy worker reported a real timeout as `OutcomeUnknown`
 - [clones_share_their_users_quotas](bugs/clones_share_their_users_quotas.md): One clone can use up its siblings' timers
 - [closed_files_locks_stay_counted](bugs/closed_files_locks_stay_counted.md): An open file's locks still counted once it was closed
 - [deploy_puts_java_without_its_jar_live](bugs/deploy_puts_java_without_its_jar_live.md): A Java handler that can't be loaded went live
-- [deploy_refuses_stamped_source](bugs/deploy_refuses_stamped_source.md): A generated TypeScript source that holds the time is always refused
+- [deploy_refuses_stamped_source](bugs/deploy_refuses_stamped_source.md): A generated TypeScript source that holds the time was always refused
 - [devices_are_shared_without_root](bugs/devices_are_shared_without_root.md): Without root, a lock on a device reaches other tenants
 - [disguised_pinned_pages_pass_the_limit](bugs/disguised_pinned_pages_pass_the_limit.md): Pinned TCP pages that look like traffic pass a function's limit
 - [fetched_seed_repeats_in_clones](bugs/fetched_seed_repeats_in_clones.md): A seed that can't be told from a setting repeats in clones
 - [frozen_machine_exceeds_limit](bugs/frozen_machine_exceeds_limit.md): A machine that is frozen with its clock can take a function over its limit
 - [frozen_owner_serves_old_configuration](bugs/frozen_owner_serves_old_configuration.md): An owner that is frozen with its clock can answer from old configuration
+- [install_scripts_lack_hidden_files](bugs/install_scripts_lack_hidden_files.md): A project's install script can't run a hidden file
+- [interrupted_first_up_strands_etcd](bugs/interrupted_first_up_strands_etcd.md): Ctrl-C during a new cluster's first `up` can leave it unable to start
 - [kafka_batch_overlaps_its_repeat](bugs/kafka_batch_overlaps_its_repeat.md): After a dispatcher was lost, a Kafka batch could overlap its own repeat
 - [kafka_record_holds_up_its_partition](bugs/kafka_record_holds_up_its_partition.md): A Kafka record that always fails, or is too large for an invoke, holds up its partition
 - [kill_by_another_program_is_blamed_on_function](bugs/kill_by_another_program_is_blamed_on_function.md): A run that another program kills can count as the function's failure
+- [killed_node_loses_its_last_counts](bugs/killed_node_loses_its_last_counts.md): Partly open: a node that dies loses its last counts
 - [large_events_never_run_on_slow_link](bugs/large_events_never_run_on_slow_link.md): Large events never ran on a slow link, and were sent again without end
 - [large_images_take_all_loads](bugs/large_images_take_all_loads.md): Five tenants' large images took all of a small worker's loads
 - [latest_skips_start_of_recreated_topic](bugs/latest_skips_start_of_recreated_topic.md): A `LATEST` mapping skipped the start of a topic that was made anew while it was not polling
@@ -172,6 +176,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [long_calls_outlast_the_freeze](bugs/long_calls_outlast_the_freeze.md): Long system calls outlast the freeze
 - [long_chain_is_stopped_early](bugs/long_chain_is_stopped_early.md): A chain through over 1,000 functions can be stopped before any has run 16 times
 - [long_runs_keep_borrowed_seats](bugs/long_runs_keep_borrowed_seats.md): Long runs keep a neighbour from its share of seats
+- [lost_end_of_a_log_goes_unnoticed](bugs/lost_end_of_a_log_goes_unnoticed.md): Open: the loss of a log's end goes unnoticed while all who knew of it are gone
+- [lost_worker_leaves_no_notice](bugs/lost_worker_leaves_no_notice.md): A worker that is lost while unheard leaves no notice
 - [memory_is_overcommitted](bugs/memory_is_overcommitted.md): On a worker that has run out of memory, a tenant can still lose runs for another's growth
 - [metrics_and_internal_names_are_readable](bugs/metrics_and_internal_names_are_readable.md): Metrics need no key, and functions resolve internal names
 - [moving_tenant_gets_503](bugs/moving_tenant_gets_503.md): A tenant that is moving can get 503
@@ -184,6 +190,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [run_begins_after_its_caller_was_answered](bugs/run_begins_after_its_caller_was_answered.md): A run began seconds after its caller was answered
 - [script_sets_cookies_for_other_urls](bugs/script_sets_cookies_for_other_urls.md): A script on one tenant's URL can set cookies for another's
 - [several_hogs_leave_little_disk](bugs/several_hogs_leave_little_disk.md): Several tenants' long runs can leave a neighbour less than its share of the disk for code
+- [shared_connection_shares_its_queue](bugs/shared_connection_shares_its_queue.md): Tenants on one HTTP/2 connection share its queue
 - [signal_interrupts_static_programs](bugs/signal_interrupts_static_programs.md): In a static program, a signal can interrupt a call that does not wait
 - [signed_request_can_be_replayed](bugs/signed_request_can_be_replayed.md): A signed request can be replayed for five minutes
 - [small_differences_of_clones](bugs/small_differences_of_clones.md): Small differences between clones and fresh processes
@@ -195,6 +202,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [two_members_cannot_start_alone](bugs/two_members_cannot_start_alone.md): Once two of three etcd members have stopped, two can't start again
 - [two_tenants_take_all_pids](bugs/two_tenants_take_all_pids.md): Tenants that grow in the same moment can take all of the pids that tenants share
 - [unknown_role_may_invoke_everything](bugs/unknown_role_may_invoke_everything.md): A mistyped role gave more rights than the right one
+- [unsent_lines_go_with_their_worker](bugs/unsent_lines_go_with_their_worker.md): Open: a worker that loses its disk loses its unsent lines
+- [upgraded_sandbox_writes_to_wrong_log_group](bugs/upgraded_sandbox_writes_to_wrong_log_group.md): Sandboxes that were started during an upgrade wrote to the wrong log group
 - [url_is_public_without_permission](bugs/url_is_public_without_permission.md): A URL with `NONE` is public without the permission that Lambda needs
 - [vanished_host_holds_its_slots](bugs/vanished_host_holds_its_slots.md): A vanished host holds its slots until their timeouts
 
@@ -222,6 +231,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [bytecode_bypasses_import_hook](bugs/bytecode_bypasses_import_hook.md): The platform's bytecode bypassed a loader that rewrites source
 - [cached_code_gets_503_in_outage](bugs/cached_code_gets_503_in_outage.md): With the bucket down, code that a worker had got 503
 - [cached_files_wedge_limited_worker](bugs/cached_files_wedge_limited_worker.md): A worker under a memory limit counted cached files as used
+- [calls_fail_after_frontend_upgrade](bugs/calls_fail_after_frontend_upgrade.md): Functions' calls failed once a front-end was upgraded under a new worker
 - [calls_go_to_cut_off_frontend](bugs/calls_go_to_cut_off_frontend.md): Functions' calls stayed with a front-end that could not serve them
 - [canary_makes_old_version_run_twice](bugs/canary_makes_old_version_run_twice.md): A canary made the old version run twice
 - [cgroup_backlog_delays_restart](bugs/cgroup_backlog_delays_restart.md): On a crowded machine, vacated cgroups piled up and delayed a worker's restart
@@ -262,6 +272,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [cut_off_frontend_lets_loop_run](bugs/cut_off_frontend_lets_loop_run.md): A front-end that was cut off from etcd went on allowing recursion
 - [cut_off_owner_keeps_its_partition](bugs/cut_off_owner_keeps_its_partition.md): An owner that was cut off from etcd or from a front-end stayed the owner
 - [cut_restore_dead_letters_messages](bugs/cut_restore_dead_letters_messages.md): Triggers ran half-restored tenants
+- [damaged_code_is_found_too_late](bugs/damaged_code_is_found_too_late.md): Damage in the bucket was found only by the read that needed it
 - [damaged_intake_stops_all_usage](bugs/damaged_intake_stops_all_usage.md): One damaged object of counts stopped everybody's usage
 - [damaged_store_confirms_what_it_cannot_read](bugs/damaged_store_confirms_what_it_cannot_read.md): A damaged store confirmed writes that it could not read back
 - [damaged_zip_is_never_repaired](bugs/damaged_zip_is_never_repaired.md): A zip with a zeroed sector was never repaired
@@ -321,7 +332,9 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [failed_grant_lands_after_its_removal](bugs/failed_grant_lands_after_its_removal.md): A grant that had failed opened a URL after its removal
 - [failing_commits_are_shown_as_ok](bugs/failing_commits_are_shown_as_ok.md): While commits were refused, a new partition was never read
 - [failing_topic_stops_other_mappings](bugs/failing_topic_stops_other_mappings.md): A failing topic's backlog stopped other mappings, and other tenants'
+- [failure_target_cannot_change](bugs/failure_target_cannot_change.md): A failure target that was both `DeadLetterConfig` and `OnFailure` could not be changed
 - [fast_successor_repeats_running_event](bugs/fast_successor_repeats_running_event.md): Stored times came from more than one clock
+- [fencing_needs_fresh_listings](bugs/fencing_needs_fresh_listings.md): Fencing needs fresh listings, which the guide never asked for
 - [few_bytes_pin_megabytes](bugs/few_bytes_pin_megabytes.md): A few bytes kept megabytes in a front-end, uncharged
 - [file_locks_shared_between_sandboxes](bugs/file_locks_shared_between_sandboxes.md): File locks were shared between sandboxes
 - [filter_deletes_matching_message](bugs/filter_deletes_matching_message.md): A filter deleted matching SQS messages that its parser refused
@@ -374,7 +387,6 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [image_without_its_workdir_never_starts](bugs/image_without_its_workdir_never_starts.md): An image whose layers lack its `WORKDIR` never started
 - [indirect_clock_seeds_repeat](bugs/indirect_clock_seeds_repeat.md): A seed from something that follows the clock repeated in clones
 - [init_is_visible_on_old_kernels](bugs/init_is_visible_on_old_kernels.md): Before Linux 6.4, a sandbox could see that `/proc/1` exists
-- [install_scripts_lack_hidden_files](bugs/install_scripts_lack_hidden_files.md): A project's install script can't run a hidden file
 - [invoke_json_alters_numbers](bugs/invoke_json_alters_numbers.md): `invoke --json` altered numbers
 - [invoke_starts_after_its_answer](bugs/invoke_starts_after_its_answer.md): An invoke began after its caller had been answered
 - [ioredis_fails_in_clones](bugs/ioredis_fails_in_clones.md): `ioredis` failed in clones
@@ -434,6 +446,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [many_logs_are_cut_below_their_floor](bugs/many_logs_are_cut_below_their_floor.md): With very many tenants, logs were cut below the 256 KiB that they are promised
 - [many_tenants_fill_the_catalog](bugs/many_tenants_fill_the_catalog.md): Enough tenants at their bounds left no room in the catalog
 - [migrations_of_one_zip_overlap](bugs/migrations_of_one_zip_overlap.md): Two control nodes could migrate one zip at once
+- [missing_segment_hides_earlier_lines](bugs/missing_segment_hides_earlier_lines.md): One missing segment made all earlier lines of its shard unreadable
 - [more_seeds_repeat_in_clones](bugs/more_seeds_repeat_in_clones.md): Seeds from seven more routes repeated in clones
 - [moved_hosts_let_one_zone_stop_partition](bugs/moved_hosts_let_one_zone_stop_partition.md): Moves, drains and new tenants were not checked against the live layout
 - [moved_node_leaves_its_secrets](bugs/moved_node_leaves_its_secrets.md): A node that was moved left its secrets behind
@@ -506,6 +519,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [quick_hog_gets_neighbours_oom_killed](bugs/quick_hog_gets_neighbours_oom_killed.md): A tenant that grew quickly got a neighbour's run killed
 - [rate_refuses_deleting_secrets_and_rights](bugs/rate_refuses_deleting_secrets_and_rights.md): A rate refused the deletion of secrets and rights
 - [rate_refuses_parallel_deletions](bugs/rate_refuses_parallel_deletions.md): Being over a rate made parallel deletions fail
+- [read_is_short_while_bucket_is_full](bugs/read_is_short_while_bucket_is_full.md): A read of a log was short while the bucket was full or slow
 - [reads_starve_a_slow_change](bugs/reads_starve_a_slow_change.md): Any tenant's reads could starve a slow change
 - [rebuild_deletes_another_packages_module](bugs/rebuild_deletes_another_packages_module.md): A module that moved between two local packages was deployed from neither
 - [records_stuck_behind_direct_event](bugs/records_stuck_behind_direct_event.md): Records waited for ever behind an event that waited for them
@@ -591,6 +605,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [stalled_link_times_out_stream](bugs/stalled_link_times_out_stream.md): A stream that the platform held up was said to have timed out
 - [stalled_uploads_fill_a_proxys_share](bugs/stalled_uploads_fill_a_proxys_share.md): Behind a load balancer, one stranger could get every tenant's larger calls refused
 - [starved_inits_keep_a_worker_overloaded](bugs/starved_inits_keep_a_worker_overloaded.md): Starved inits kept a worker overloaded for good
+- [starved_triggers_miscount_runs](bugs/starved_triggers_miscount_runs.md): On a starved machine, a mapping and six events had other runs than expected
 - [status_and_doctor_report_health_falsely](bugs/status_and_doctor_report_health_falsely.md): `status` and `doctor` misreported nodes
 - [steady_reader_is_cut_off](bugs/steady_reader_is_cut_off.md): A client that read steadily got a truncated answer
 - [stolen_frontend_writes_code](bugs/stolen_frontend_writes_code.md): A front-end that had been broken into could have a store write to any subject
@@ -651,7 +666,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [up_with_fewer_workers_never_serves](bugs/up_with_fewer_workers_never_serves.md): A cluster that was started with fewer workers never served
 - [upgrade_cannot_open_cluster_folder](bugs/upgrade_cannot_open_cluster_folder.md): A folder from 7415300 could not be opened
 - [upgrade_refuses_plain_http_and_succeeds](bugs/upgrade_refuses_plain_http_and_succeeds.md): An upgrade shut out every client of plain HTTP
-- [upgraded_sandbox_writes_to_wrong_log_group](bugs/upgraded_sandbox_writes_to_wrong_log_group.md): Sandboxes that were started during an upgrade wrote to the wrong log group
+- [upload_fails_on_busy_bucket](bugs/upload_fails_on_busy_bucket.md): An upload failed on a busy bucket, and waited long for a hung one
 - [url_body_sent_as_json_text](bugs/url_body_sent_as_json_text.md): A URL sent a result's JSON text as its body
 - [url_response_headers_bloat_frontend](bugs/url_response_headers_bloat_frontend.md): A URL's 16 KB of headers could become 15 MB, uncharged
 - [vacated_cgroups_outlast_the_load](bugs/vacated_cgroups_outlast_the_load.md): Vacated cgroups outlasted the load by minutes

@@ -1,8 +1,6 @@
 """What goes with a machine's disk: log lines that were on their way, and what it knew of the logs."""
 
 import shutil
-import time
-from signal import SIGCONT, SIGSTOP
 
 import pytest
 from harness import eventually
@@ -31,24 +29,6 @@ def restart(cluster, nodes):
         cluster.cli("node", "restart", node["name"])
     for node in nodes:
         cluster.until_ready(node["name"])
-
-
-def test_a_function_is_told_of_a_worker_that_ran_it_and_lost_its_disk_while_unheard(own_cluster):
-    cluster = own_cluster(*SMALL)
-    say(printer(cluster), "the control nodes have heard of the worker")
-    tenant = printer(cluster)
-
-    for control in cluster.nodes("control"):
-        cluster.signal(control, SIGSTOP)
-    time.sleep(25)
-    tenant.invoke(event={"text": "never stored"}).result
-    workers = cluster.kill_all("worker")
-    shutil.rmtree(cluster.dir / "data/worker-0/unsent-logs")
-    restart(cluster, workers)
-    for control in cluster.nodes("control"):
-        cluster.signal(control, SIGCONT)
-
-    until_told(tenant, "may be missing")
 
 
 @expected_to_fail("unsent_lines_go_with_their_worker")

@@ -1,4 +1,4 @@
-# A generated TypeScript source that holds the time is always refused
+# A generated TypeScript source that holds the time was always refused
 
 **Found by** a model testing the fixes to `deploy`.
 

@@ -10,7 +10,7 @@ refused.
 **Done:** A record that is large or costly to filter holds nothing up. A partition that is held up is shown as a problem, with its
 true lag. A new filter that leaves the record out frees it, as does moving the group's offset while the mapping is disabled.
 
-**Why no fix is possible:** P131 says that an offset is committed only after its record's run has succeeded, and that a partition's
+**Why the default can't change:** P131 says that an offset is committed only after its record's run has succeeded, and that a partition's
 records first run in order. Kafka keeps one offset for a partition, so committing any later record commits this one.
 
 - A record that is too large never runs, so no later one may: that would break the order.

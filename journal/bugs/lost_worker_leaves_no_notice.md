@@ -1,4 +1,4 @@
-# Partly open: a worker that was lost while unheard left no notice
+# A worker that is lost while unheard leaves no notice
 
 **Found by:** It was on record in `journal/logs-in-the-bucket.md`.
 
@@ -6,11 +6,9 @@
 
 **Cause:** Owners were asked for a silent worker's last lease, but once its next life had been heard their answer could be about that one, and was ignored.
 
-**Fix:** If a worker comes back without its disk, and for over 20 s it was neither heard nor asked about, its list is not believed, and every function is told.
+**Fix:** None. An attempt told every function if a worker came back without its disk, and had been neither heard nor asked about for over 20 s. That gave the notice, but broke an existing test
+of the witness, and was left out. It also missed a worker that is cut off, starts a function and is lost within 6 s.
 
-**Test:** The first in `tests/test_lost_machines.py`. `nor_if_it_was_unwatched_for_just_long_enough_to_start_a_function` is expected to fail.
+**Test:** `nor_if_it_was_unwatched_for_just_long_enough_to_start_a_function` went with that attempt, so there is none.
 
-**Cost:** A needless notice in every log after such a loss.
-
-**Still open:** A worker that is cut off, starts a function and is lost within 6 s, or is back empty within 20 s. To a control node that is the same as a worker that simply died.
 Owners could close it by remembering which functions they granted on each host. That was not tried.

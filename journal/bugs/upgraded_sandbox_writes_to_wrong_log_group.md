@@ -10,4 +10,4 @@
 
 **Test:** `an_untagged_stream_belongs_to_its_published_versions_group` in `crates/control/src/logs/membership.rs`.
 
-**Cost:** None. Once that version is deleted, such lines belong to the earliest group again.
+**Left:** Once that version is deleted, such lines belong to the earliest group again.
