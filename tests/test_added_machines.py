@@ -28,17 +28,28 @@ def configure(machines, **by_name):
     machines.cli("configure", machines.root / "cluster.toml")
 
 
-@pytest.mark.parametrize("network", ["10.20.0", "203.0.113"], ids=["private", "public"])
-def test_a_machine_that_joins_is_closed_to_a_running_function(network, machines):
-    ours, theirs = f"{network}.1", f"{network}.2"
-    with without_routes(), private_machine(theirs) as other, ExitStack() as stack:
+def connecting(tenant, *addresses):
+    return {tenant.invoke(event=address).result for address in addresses}
+
+
+@pytest.mark.parametrize(
+    ("ours", "source", "theirs", "node"),
+    [
+        pytest.param("10.20.0.1", "10.20.0.2", "10.20.0.2", "dispatcher-1", id="private"),
+        pytest.param("203.0.113.1", "203.0.113.2", "203.0.113.2", "dispatcher-1", id="public"),
+        pytest.param("10.20.0.1", "10.20.0.2", "203.0.113.2", "control-1", id="first_public_calls_from_another"),
+    ],
+)
+def test_a_machine_that_joins_is_closed_to_a_running_function(ours, source, theirs, node, machines):
+    with without_routes(), private_machine(*{source, theirs}) as other, ExitStack() as stack:
         # Nothing may be left for the fixture to stop from outside this network.
         stack.callback(lambda: [file.unlink() for file in machines.root.glob("*/machine.json")])
         stack.callback(machines.discard)
         run("ip", "address", "replace", f"{ours}/24", "dev", "private")
+        run("ip", "route", "replace", theirs, "dev", "private")
         with in_network(other):
             run("ip", "link", "set", "lo", "up")
-            stack.enter_context(socket.create_server((theirs, 80), backlog=4096))
+            stack.enter_context(socket.create_server(("", 80), backlog=4096))
         configure(machines, first=(ours, FIRST_NODES))
         first = machines.install("first")
         for step in ["bootstrap", "start", "wait"]:
@@ -46,10 +57,10 @@ def test_a_machine_that_joins_is_closed_to_a_running_function(network, machines)
         tenant = machines.new_tenant()
         machines.cli("tenant", "grant", tenant.name, "10.20.0.0/16")
         tenant.deploy(code=zip_of({"index.py": CONNECTS}))
-        assert tenant.invoke(event=theirs).result == "open"
+        assert connecting(tenant, source, theirs) == {"open"}
 
-        configure(machines, first=(ours, FIRST_NODES), added=(theirs, "dispatcher-1"))
+        configure(machines, first=(ours, FIRST_NODES), added=(theirs, node))
         with in_network(other):
             machines.install("added").cli("machine", "start")
 
-        eventually(lambda: tenant.invoke(event=theirs).result == "EACCES", within=30)
+        eventually(lambda: connecting(tenant, source, theirs) == {"EACCES"}, within=30)

@@ -6,11 +6,12 @@
 
 **Cause:** Each node read the machines from its topology, once.
 
-**Fix:** Every worker, front-end and dispatcher links to every placement node. Those pass the links' source addresses on to workers, dispatchers and control nodes, whose one egress policy then
-refuses them. So pollers and image pulls are covered too, and it needs no etcd. A worker also resets connections that were made before. Init asks its worker about every private address, and about
-public ones too if the cluster has public addresses.
+**Fix:** Every node but the stores links to every placement node. Those pass the links' source addresses, the addresses in the peers' certificates and those in their own topology on to workers, dispatchers and control nodes, whose one egress policy then
+refuses them. So pollers and image pulls are covered too, and it needs no etcd. A worker also resets connections that were made before. Init asks its worker about every address.
+
+**Tried:** The first fix went by the source address alone, left out control nodes, and had init ask about public addresses only if the cluster already had one. So a machine that called from another
+address, or had the first public one, stayed open until the workers were restarted. Telling running inits to begin asking was weighed. But the worker would not know the connections that they had made before, and so could not end them.
 
 **Test:** `tests/test_added_machines.py`. Pollers and pulls have no test of their own.
 
-**Cost:** In a cluster with public addresses, every outbound connection waits for one question to the worker. Two cases still need a restart of the workers: a machine that reaches placement from another address than
-its own, and a cluster's first public address.
+**Cost:** Every outbound connection waits for one question to the worker, which [took 0.16 ms](../private-networks.md), and waits while the worker is paused.

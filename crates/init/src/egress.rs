@@ -20,8 +20,6 @@ const NEVER: &str = "0.0.0.0/8 127.0.0.0/8 169.254.0.0/16 100.100.100.200/32 168
 pub struct EgressPolicy {
     never: Vec<IpNet>,
     nat64_prefixes: Vec<Ipv6Net>,
-    /// Some of the cluster's machines have public addresses, so one that is added later may have one too.
-    has_public_machines: bool,
     /// The machine's own, to which init forwards queries.
     pub name_servers: Vec<SocketAddr>,
     pub source_ports: Option<Ports>,
@@ -47,15 +45,10 @@ impl EgressPolicy {
     fn around(cluster: impl Iterator<Item = IpAddr>) -> Self {
         let mut never: Vec<IpNet> =
             NEVER.split(' ').map(|net| net.parse().expect("a valid network")).collect();
-        let cluster: Vec<_> = cluster.map(|ip| ip.to_canonical()).collect();
-        let is_public =
-            |ip: &IpAddr| !model::is_private(*ip) && !never.iter().any(|network| network.contains(ip));
-        let has_public_machines = cluster.iter().any(is_public);
-        never.extend(cluster.into_iter().map(IpNet::from));
+        never.extend(cluster.map(|ip| IpNet::from(ip.to_canonical())));
         Self {
             never: IpNet::aggregate(&never),
             nat64_prefixes: vec![],
-            has_public_machines,
             name_servers: vec![],
             source_ports: None,
         }
@@ -93,12 +86,7 @@ impl EgressPolicy {
         })
     }
 
-    /// Init has no copy of its tenant's grants, nor of the machines that have been added since its worker started.
-    pub fn needs_workers_permit(&self, ip: IpAddr) -> bool {
-        self.has_public_machines || self.needs_grant(ip)
-    }
-
-    /// Whether `ip` is, or stands for, one of those machines.
+    /// Whether `ip` is, or stands for, a machine that this process has heard of since it started.
     pub fn is_added_machine(&self, ip: IpAddr) -> bool {
         let embedded = nat64::embedded_addresses(ip, &self.nat64_prefixes).into_iter().map(IpAddr::from);
         embedded.chain([ip]).any(model::is_added_machine)

@@ -35,7 +35,7 @@ const DNS_MESSAGE_BYTES: usize = 4096;
 const DNS_TIMEOUT: Duration = Duration::from_secs(2);
 /// Keeps a function that is refused by the worker from trying again in a tight loop.
 const REFUSAL_DELAY: Duration = Duration::from_secs(1);
-/// How often init asks about a private address, while the worker is too busy or has no word from the tenant's owner.
+/// How often init asks about an address, while the worker is too busy or has no word from the tenant's owner.
 /// Each takes 2 s without an owner, so any outage that a run survives only delays it.
 const PERMIT_ATTEMPTS: usize = 11;
 
@@ -214,11 +214,11 @@ impl Network {
 
     /// Returns the connection and the worker's answer. The greeting is sent before anything of the tenant's. The
     /// worker answers in the tenant's turn, so a tenant can't connect faster than its share of the worker allows.
-    fn greet_worker(&self, private_address: Option<IpAddr>) -> io::Result<(TcpStream, u8)> {
+    fn greet_worker(&self, destination: Option<IpAddr>) -> io::Result<(TcpStream, u8)> {
         let PlatformAccess { relay, key } = self.platform;
         let (mut outer, mut answer) = (TcpStream::from(outer_socket(relay, SocketType::STREAM)?), [0]);
         self.connect(&outer, relay)?;
-        outer.write_all(Greeting { key, private_address }.encode().as_flattened())?;
+        outer.write_all(Greeting { key, destination }.encode().as_flattened())?;
         if outer.read_exact(&mut answer).is_err() {
             thread::sleep(REFUSAL_DELAY);
             return Err(Errno::CONNREFUSED.into());
@@ -263,15 +263,15 @@ impl Network {
             return Ok(Permit { destination, expires: None });
         }
         self.policy.check(wanted)?;
-        let expires = self.policy.needs_workers_permit(wanted.ip()).then(|| self.ask_for_permit(wanted.ip()));
-        Ok(Permit { destination: wanted, expires: expires.transpose()? })
+        Ok(Permit { destination: wanted, expires: Some(self.ask_for_permit(wanted.ip())?) })
     }
 
-    /// Returns when it expires.
-    fn ask_for_permit(&self, private_address: IpAddr) -> io::Result<Duration> {
+    /// Returns when it expires. Init has no copy of its tenant's grants, nor of the machines that have been added since its
+    /// worker started, and those may have any address.
+    fn ask_for_permit(&self, destination: IpAddr) -> io::Result<Duration> {
         for _ in 0..PERMIT_ATTEMPTS {
             let expires = linux::now() + PERMIT_LIFETIME;
-            match self.greet_worker(Some(private_address)) {
+            match self.greet_worker(Some(destination)) {
                 Ok((_, 1)) => return Ok(expires),
                 Ok(_) => return Err(Errno::ACCESS.into()),
                 Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => {}

@@ -42,6 +42,7 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
     let catalog = changes.borrow_and_update().clone();
     let node = Node::new(&config, catalog, mirror.writer(&config).await?, routes)?;
     spawn_local(node.clone().decide(inbox, poller.clone(), thread_count == 0));
+    machines::note_listed(&config.topology);
     let mut listener = Listener::bind(&identity, config.node.address)?;
     spawn_local(gauges::publish(node.clone(), config.topology.partitions));
     spawn_local(watches::keep(node.clone()));
@@ -71,15 +72,15 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
                 let catalog = changes.borrow_and_update().clone();
                 node.observe(catalog);
             }
-            (role, stream) = listener.accept() => match role {
-                Role::Worker | Role::Frontend | Role::Dispatcher => {
-                    machines::note(&stream);
-                    link_threads.deal(stream)
+            (role, stream) = listener.accept() => {
+                machines::note_peer(&stream);
+                match role {
+                    Role::Worker | Role::Frontend | Role::Dispatcher => link_threads.deal(stream),
+                    Role::Control => _ = spawn_local(sessions::control(node.clone(), stream)),
+                    Role::Placement => _ = spawn_local(balancing.clone().listen(topology.clone(), stream)),
+                    Role::Etcd | Role::Nats => {}
                 }
-                Role::Control => _ = spawn_local(sessions::control(node.clone(), stream)),
-                Role::Placement => _ = spawn_local(balancing.clone().listen(topology.clone(), stream)),
-                Role::Etcd | Role::Nats => {}
-            },
+            }
         }
     }
 }

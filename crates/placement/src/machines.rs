@@ -6,7 +6,7 @@ use std::net::IpAddr;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use model::{LinkMessage, ProtocolVersion};
+use model::{LinkMessage, ProtocolVersion, Topology};
 use tokio::sync::watch;
 use tokio::task::spawn_local;
 use tokio::time::sleep;
@@ -17,16 +17,29 @@ const ANNOUNCED_FROM: ProtocolVersion = ProtocolVersion(11);
 /// When this node starts, all machines link at once. Each peer then gets a few long messages, and not one for each machine.
 const MIN_INTERVAL: Duration = Duration::from_millis(100);
 
-/// In the order in which they first linked.
+/// In the order in which they were noted.
 static MACHINES: LazyLock<watch::Sender<Vec<IpAddr>>> = LazyLock::new(Default::default);
 
-/// It goes by the link's source, so a node can't close an address that is not its own.
-pub fn note(stream: &Stream) {
-    let Ok(peer) = stream.socket().peer_addr() else { return };
+/// It goes by the link's source and the peer's certificate, so a node can't close an address that is not its own.
+pub fn note_peer(stream: &Stream) {
+    let source = stream.socket().peer_addr().map(|it| it.ip());
+    note(stream.peer().addresses.iter().copied().chain(source));
+}
+
+/// The stores link to no placement node. But one that moves is used only once the others have been restarted.
+pub fn note_listed(topology: &Topology) {
+    note(topology.nodes.iter().map(|node| node.address.ip()));
+}
+
+fn note(addresses: impl Iterator<Item = IpAddr>) {
     MACHINES.send_if_modified(|known| {
-        let is_new = !known.contains(&peer.ip());
-        known.extend(is_new.then(|| peer.ip()));
-        is_new
+        let before = known.len();
+        for address in addresses {
+            if !known.contains(&address) {
+                known.push(address);
+            }
+        }
+        known.len() > before
     });
 }
 

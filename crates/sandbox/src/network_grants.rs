@@ -1,6 +1,6 @@
 //! Which private networks each tenant's sandboxes may reach, and the end of their connections when that is withdrawn.
 //!
-//! Init asks before each connection to a private address, so a start costs nothing and no sandbox holds a copy of the rule.
+//! Init asks before each outbound connection, so a start costs nothing and no sandbox holds a copy of the rule.
 //! The worker's own copy is a lease: it asks the tenant's owner when a sandbox first needs it, renews it every second
 //! while it is in use, and treats it as withdrawn if renewals go unanswered. See `journal/private-networks.md`.
 
@@ -61,7 +61,7 @@ struct Lease {
     has_expired: bool,
 }
 
-/// A sandbox that has asked for a private address.
+/// A sandbox that has asked to connect.
 struct Client {
     tenant: TenantId,
     /// The sandbox's cgroup, or its family's, since a clone can pass a socket to its siblings.
@@ -156,9 +156,7 @@ impl NetworkGrants {
         let diag = sock_diag::open()?;
         let (mut connected, mut killed) = (HashSet::new(), HashSet::new());
         for socket in sock_diag::list(&diag, libc::IPPROTO_TCP)? {
-            let Some(peer) = socket.peer().filter(|peer| self.policy.needs_workers_permit(peer.ip())) else {
-                continue;
-            };
+            let Some(peer) = socket.peer() else { continue };
             let state = self.lock();
             let Some(client) = state.clients.get(&socket.cgroup_id) else { continue };
             connected.insert(socket.cgroup_id);

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -14,6 +14,7 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
+use x509_parser::extensions::GeneralName;
 
 use crate::credentials::{
     AUTHORITY_FILE, CERTIFICATE_FILE, HOSTS_SUFFIX, KEY_FILE, NODE_SUFFIX, hosts_hostname, role_hostname,
@@ -144,6 +145,8 @@ pub struct Peer {
     pub role: Role,
     /// Its name in the topology.
     pub name: String,
+    /// Its machine's in the cluster file, and the loopback's. It may call from another.
+    pub addresses: Vec<IpAddr>,
     /// Stands for a worker's hosts. Releases up to 0.3 issued none.
     hosts_name: Option<String>,
 }
@@ -159,9 +162,20 @@ impl Peer {
 
     /// Reads a certificate that the handshake has verified.
     pub(crate) fn named_in(certificate: &CertificateDer) -> Option<Self> {
-        let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
-        let names: Vec<&str> = certificate.valid_dns_names().collect();
+        let (_, certificate) = x509_parser::parse_x509_certificate(certificate).ok()?;
+        let (mut names, mut addresses) = (Vec::new(), Vec::new());
+        for name in &certificate.subject_alternative_name().ok()??.value.general_names {
+            match *name {
+                GeneralName::DNSName(name) => names.push(name),
+                GeneralName::IPAddress(bytes) => {
+                    addresses.extend(<[u8; 4]>::try_from(bytes).map(IpAddr::from));
+                    addresses.extend(<[u8; 16]>::try_from(bytes).map(IpAddr::from));
+                }
+                _ => {}
+            }
+        }
         Some(Self {
+            addresses,
             role: Role::ALL.into_iter().find(|role| names.contains(&role_hostname(*role).as_str()))?,
             name: names.iter().find_map(|name| name.strip_suffix(NODE_SUFFIX))?.to_owned(),
             hosts_name: names.iter().find(|name| name.ends_with(HOSTS_SUFFIX)).map(|name| name.to_string()),

@@ -1,5 +1,5 @@
 //! Carries the connections that sandboxes make to the platform's API on to a front-end, and tells inits
-//! whether they may connect to a private address.
+//! whether they may connect to an address.
 //!
 //! It reads only the greeting that starts each one, and never parses a tenant's HTTP. It has a thread of its own, so that
 //! handshakes and large payloads don't hold up the worker's invokes. A connection's memory is held under its sandbox's
@@ -95,10 +95,10 @@ impl Relay {
         else {
             return;
         };
-        let Greeting { key, private_address } = Greeting::decode(greeting);
+        let Greeting { key, destination } = Greeting::decode(greeting);
         let Some(account) = self.accounts.find(&key) else { return };
         let tenant = account.function.tenant;
-        let is_admitted = match private_address {
+        let is_admitted = match destination {
             Some(address) => {
                 let permit = async { self.questions.take(tenant).or_else(|| self.connections.take(tenant)) };
                 match thread_share(tenant).run(permit).await {
