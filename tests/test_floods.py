@@ -16,6 +16,7 @@ from harness import INVOKE, SAMPLE, Http2, dial, eventually, returning
 ELSEWHERE = "127.0.0.77"
 MB = 1 << 20
 CONNECTIONS, MEMORY_MB = 100, 32
+OVER_BUDGET = b"Too many of your bytes are in flight"
 
 
 @pytest.fixture
@@ -106,7 +107,7 @@ def test_one_tenants_slow_invokes_cannot_occupy_every_connection(small):
 
     with ThreadPoolExecutor() as pool:
         assert all(pool.map(is_served, [neighbour] * 4))
-    assert (clients[-1].finish(invoke).status, b"connections" in invoke.body) == (429, True)
+    assert (clients[-1].finish(invoke).status, b"connections" in invoke.body) == (503, True)
 
 
 def test_requests_that_arrive_during_a_pause_are_served_after_it(small):
@@ -166,7 +167,7 @@ def test_unfinished_uploads_under_a_stolen_key_id_cost_its_owner_nothing(small):
         if not upload.ended:
             thief.h2.end_stream(stream)
     statuses = [thief.finish(upload).status for upload in uploads]
-    assert set(statuses) == {403, 429} and statuses.count(403) <= MEMORY_MB / 2
+    assert set(statuses) == {403, 503} and statuses.count(403) <= MEMORY_MB / 2
 
 
 def test_a_flood_of_streams_is_bounded(small):
@@ -177,7 +178,8 @@ def test_a_flood_of_streams_is_bounded(small):
 
     streams = [flooder.start(request, end=False) for _ in range(5000)]
 
-    assert flooder.finish(streams[-1]).status == 429
+    refusal = flooder.finish(streams[-1])
+    assert (refusal.status, OVER_BUDGET in refusal.body) == (503, True)
     assert is_served(neighbour, size=2 * MB)
 
 
@@ -197,7 +199,7 @@ def test_a_flood_of_refused_requests_is_read_slowly(small):
             heard += flooder.socket.recv(MB) or pytest.fail("the server hung up")
 
     assert served.result()
-    assert b"Rate Exceeded" not in heard, "so few were read at a time that they never filled their share"
+    assert OVER_BUDGET not in heard, "so few were read at a time that they never filled their share"
     assert time.monotonic() - began > 0.5, "a thread gives 10,000 refusals a second, after a first few"
 
 
@@ -250,7 +252,7 @@ def test_one_tenants_large_payloads_leave_room_for_anothers(small):
     invokes = [client.start(greedy.sign("POST", INVOKE, payload)) for _ in range(12)]
 
     refusal = client.finish(invokes[-1])
-    assert (refusal.status, json.loads(refusal.body)["Reason"]) == (429, "CallerRateLimitExceeded")
+    assert (refusal.status, OVER_BUDGET in refusal.body) == (503, True)
     assert is_served(neighbour, size=2 * MB)
 
 

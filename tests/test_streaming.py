@@ -297,7 +297,7 @@ def test_slow_readers_hold_bounded_memory_and_harm_no_neighbour(own_cluster):
         assert len(stalled) < 30, "streams are not held to the tenant's share of memory"
         connection, status = stall(url, {"megabytes": 190})
         stalled.append(connection)
-    assert status == 429 and len(stalled) > 10
+    assert status == 503 and len(stalled) > 10
 
     assert is_body_of(open_url(neighbours_url, {"megabytes": 190}).read(), 190)
     assert memory() - before < 64 * MB

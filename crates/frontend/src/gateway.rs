@@ -343,7 +343,7 @@ fn refuse(error: ApiError, request_id: RequestId, connection: &Connection) -> Re
     error::refuse(error)
 }
 
-/// A 429 would say that nothing was changed.
+/// A refusal would say that nothing was changed.
 fn answer_to_change_dropped(response: Response<Bytes>) -> Response<Bytes> {
     let message = match response.status().is_success() {
         true => "The change was saved, but too many of your answers are waiting to be read. Read it back.",

@@ -40,8 +40,8 @@ impl Connection {
     fn check_room_for(&self, holder: Holder) -> Result<(), ApiError> {
         if !self.has_room_for(holder) {
             count_shed("busy_connection");
-            return Err(ApiError::throttled(
-                "Rate Exceeded: too many of your connections to this endpoint await answers; retry later or use HTTP/2.",
+            return Err(ApiError::unavailable(
+                "Too many of your connections to this endpoint await answers; retry later or use HTTP/2.",
             ));
         }
         Ok(())
@@ -130,7 +130,8 @@ impl Drop for RequestGuard {
     }
 }
 
+/// It is no 429, since the room depends on what others hold, and the caller may be within all of its own limits.
 pub fn over_budget() -> ApiError {
     count_shed("request");
-    ApiError::throttled("Rate Exceeded: too many of your bytes are in flight at this endpoint; retry later.")
+    ApiError::unavailable("Too many of your bytes are in flight at this endpoint; retry later.")
 }

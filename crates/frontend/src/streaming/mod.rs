@@ -18,7 +18,7 @@ use crate::invoke::{Order, log_failure};
 /// What a stream is charged for as long as it lasts: its window, and as much again for a prelude, an error and framing.
 pub const STREAM_BYTES: usize = 2 * WINDOW_BYTES;
 
-/// Reserves a stream's memory before the run, so that a tenant who has too many gets 429 rather than broken streams.
+/// Reserves a stream's memory before the run, so that a tenant who has too many gets 503 rather than broken streams.
 pub fn open(order: &mut Order, upload: &mut Upload) -> Result<ResponseStream, ApiError> {
     let held = upload.hold(STREAM_BYTES + order.invocation.payload.len());
     held.map_err(|refusal| crate::invoke::counted(&order.target, refusal))?;
