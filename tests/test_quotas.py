@@ -240,19 +240,22 @@ def test_a_tenant_can_revoke_a_key_that_floods_it_with_changes(start):
     assert sum(call.ended for call in flood) < len(flood) / 2
 
 
-def test_a_tenant_that_has_used_its_share_of_controls_cpu_waits_alone(start):
-    cluster, flooder, _ = start(control_cpu_percent_per_tenant=1)
-    # It has made no call, since on a busy machine one deploy can use up so small a share.
-    neighbour = cluster.new_tenant()
+def test_a_tenant_that_has_used_its_share_of_controls_cpu_waits_alone(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1, "--set=control_cpu_percent_per_tenant=1")
+    # Neither has deployed, since on a busy machine that alone can use up so small a share.
+    flooder, neighbour = cluster.new_tenant(), cluster.new_tenant()
+    listing = flooder.sign("GET", "/2015-03-31/functions")
+    clients = [Http2(dial(endpoint)) for endpoint in cluster.endpoints]
 
     def delayed():
         return cluster.metric("control", "lanternfish_control_calls_delayed_total")
 
-    # So costly to parse that a few dozen calls use up the share. A starved process can't make enough cheap ones.
-    body = json.dumps({"Tags": {str(number): "v" for number in range(15_000)}}).encode()
-    eventually(
-        lambda: at_once(8, lambda _: flooder.http("POST", "/2017-03-31/tags/sample", body)) and delayed() > 0
-    )
+    def flood():
+        """The calls wait at the front-ends, so a client that is starved of CPU does not slow them."""
+        calls = [(client, client.start(listing)) for _ in range(100) for client in clients]
+        return 200 in [client.finish(call).status for client, call in calls]
+
+    eventually(lambda: flood() and delayed() > 0, within=60)
 
     before = delayed()
     assert neighbour.http("POST", KEYS).status == 201
