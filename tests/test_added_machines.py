@@ -37,7 +37,9 @@ def connecting(tenant, *addresses):
     [
         pytest.param("10.20.0.1", "10.20.0.2", "10.20.0.2", "dispatcher-1", id="private"),
         pytest.param("203.0.113.1", "203.0.113.2", "203.0.113.2", "dispatcher-1", id="public"),
-        pytest.param("10.20.0.1", "10.20.0.2", "203.0.113.2", "control-1", id="first_public_calls_from_another"),
+        pytest.param(
+            "10.20.0.1", "10.20.0.2", "203.0.113.2", "control-1", id="first_public_calls_from_another"
+        ),
     ],
 )
 def test_a_machine_that_joins_is_closed_to_a_running_function(ours, source, theirs, node, machines):
@@ -46,7 +48,7 @@ def test_a_machine_that_joins_is_closed_to_a_running_function(ours, source, thei
         stack.callback(lambda: [file.unlink() for file in machines.root.glob("*/machine.json")])
         stack.callback(machines.discard)
         run("ip", "address", "replace", f"{ours}/24", "dev", "private")
-        run("ip", "route", "replace", theirs, "dev", "private")
+        run("ip", "route", "replace", theirs, "dev", "private", "src", ours)
         with in_network(other):
             run("ip", "link", "set", "lo", "up")
             stack.enter_context(socket.create_server(("", 80), backlog=4096))
