@@ -34,10 +34,10 @@ def public_url(tenant, **settings):
 
 
 @known_issue("unknown_role_may_invoke_everything")
-def test_a_function_without_a_role_invokes_nothing_in_an_account_that_has_roles(tenant):
+def test_a_function_from_before_its_accounts_first_role_invokes_nothing_without_one(tenant):
     source = "import boto3\nhandler = lambda *_: boto3.client('lambda').invoke(FunctionName='sample')['StatusCode']"
-    tenant.deploy(Role=new_role(tenant, "till"))
     tenant.deploy("caller", code=zip_of({"index.py": source}), MemorySize=256)
+    tenant.deploy(Role=new_role(tenant, "till"))
 
     ensure(tenant.invoke("caller").payload != 200)
 
@@ -54,6 +54,12 @@ def test_an_older_cluster_refuses_plain_http_too(tmp_path):
     run(BINARY, "configure", file, "--dir", folder)
 
     ensure(json.loads((folder / "topology.json").read_text())["settings"].get("frontend_requires_tls"))
+
+
+@known_issue("metrics_and_internal_names_are_readable")
+@pytest.mark.parametrize("role", ["frontend", "etcd"])
+def test_metrics_need_a_key(cluster, role):
+    ensure(urllib3.request("GET", cluster.nodes(role)[0]["metrics"], timeout=60).status != 200)
 
 
 @known_issue("signed_request_can_be_replayed")

@@ -103,6 +103,12 @@ def test_public_and_allowed_hosts_are_reached(host, function):
     assert function("fetch", f"http://{host}/") == "paid"
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/metrics_and_internal_names_are_readable.md")
+@pytest.mark.parametrize("name", ["vault.internal", "long-answer.internal"])
+def test_a_function_does_not_learn_the_address_of_an_internal_name(cluster, name):
+    assert caller_in(cluster, "ordinary")("resolve", name) != "10.9.0.5"
+
+
 def test_sockets_behave_as_they_do_anywhere(function):
     assert "CERTIFICATE_VERIFY_FAILED" in function("fetch", "https://impostor.example/")
     assert function("connect", PUBLIC, 1) == "ECONNREFUSED"

@@ -4,9 +4,11 @@ import json
 
 import pytest
 from botocore.exceptions import ClientError
-from harness import SAMPLE, browse, eventually, refused, zip_of
+from harness import ROLE, SAMPLE, browse, eventually, refused, zip_of
 from harness.triggers import schedule
-from test_secrets import TRUST, new_role, new_secret, set_policy
+from test_key_scopes import new_key
+from test_secrets import PYTHON, TRUST, deploy_reader, new_role, new_secret, set_policy
+from test_withdrawn_rights import call
 
 
 def account_of(tenant):
@@ -18,7 +20,7 @@ def test_an_account_with_roles_cannot_name_one_that_it_lacks(tenant):
     arn = tenant.deploy(Role=typo)["FunctionArn"]
     new_role(tenant, "till")
 
-    for call in (
+    for change in (
         lambda: tenant.deploy("other", Role=typo),
         lambda: tenant.client.update_function_configuration(
             **SAMPLE, Role="arn:aws:iam::123456789012:role/till"
@@ -28,8 +30,32 @@ def test_an_account_with_roles_cannot_name_one_that_it_lacks(tenant):
         ),
     ):
         with pytest.raises(ClientError, match="does not exist in the account"):
-            call()
+            change()
     tenant.client.update_function_configuration(**SAMPLE, Role=typo, Timeout=9)
+
+
+def test_in_an_account_with_roles_a_new_function_invokes_nothing_without_one(tenant, client):
+    tenant.deploy("payroll")
+    role = new_role(tenant, "till", ("Allow", "*", "*"))
+
+    deploy_reader(tenant, ROLE)
+    client.update_function_code(**SAMPLE, ZipFile=zip_of({"index.py": PYTHON}))
+    assert call(tenant, "payroll") == "AccessDeniedException"
+    client.update_function_configuration(**SAMPLE, Role=role)
+    assert call(tenant, "payroll") == "done"
+    client.update_function_configuration(**SAMPLE, Role=ROLE)
+    assert call(tenant, "payroll") == "AccessDeniedException"
+
+
+def test_a_function_from_before_its_accounts_first_role_goes_on_invoking(tenant, client):
+    tenant.deploy("payroll")
+    deploy_reader(tenant, "arn:aws:iam::123456789012:role/on-aws")
+    new_role(tenant, "till")
+
+    client.update_function_code(**SAMPLE, ZipFile=zip_of({"index.py": PYTHON}))
+    client.update_function_configuration(**SAMPLE, Role=ROLE)
+
+    assert call(tenant, "payroll") == "done"
 
 
 def test_a_trust_policys_conditions_are_enforced_or_refused(tenant):
@@ -103,13 +129,47 @@ def test_a_permission_may_name_a_role_of_the_account(tenant):
     assert statement["Principal"] == {"AWS": role}
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/url_is_public_without_permission.md")
-def test_a_new_url_is_closed_until_a_permission_opens_it(tenant):
-    tenant.deploy()
-
-    url = tenant.client.create_function_url_config(**SAMPLE, AuthType="NONE")["FunctionUrl"]
-
+@pytest.mark.parametrize("first_type", ["NONE", "AWS_IAM"])
+def test_the_url_of_a_function_with_a_role_is_closed_until_a_permission_opens_it(tenant, client, first_type):
+    tenant.deploy(Role=new_role(tenant, "till"))
+    url = client.create_function_url_config(**SAMPLE, AuthType=first_type)["FunctionUrl"]
+    client.update_function_url_config(**SAMPLE, AuthType="NONE")
     assert browse("GET", url).status == 403
+
+    for_s3 = {"Action": "lambda:InvokeFunction", "Principal": "s3.amazonaws.com"}
+    client.add_permission(**SAMPLE, StatementId="s3", **for_s3)
+    assert browse("GET", url).status == 403
+
+    for_all = {"Action": "lambda:InvokeFunctionUrl", "Principal": "*", "FunctionUrlAuthType": "NONE"}
+    client.add_permission(**SAMPLE, StatementId="all", **for_all)
+    assert browse("GET", url).status == 200
+
+
+def test_a_url_that_is_open_stays_so_when_its_function_gets_a_role(tenant, client):
+    tenant.deploy()
+    url = client.create_function_url_config(**SAMPLE, AuthType="NONE")["FunctionUrl"]
+
+    client.update_function_configuration(**SAMPLE, Role=new_role(tenant, "till"))
+    client.update_function_url_config(**SAMPLE, AuthType="NONE", Cors={"AllowOrigins": ["*"]})
+
+    assert browse("GET", url).status == 200
+
+
+def test_a_deploy_key_opens_the_url_of_a_function_with_a_role(tenant, tmp_path):
+    key, project = new_key(tenant, "--may", "deploy"), tmp_path / "shop"
+    project.mkdir()
+    key.cli("init", "python", cwd=project)
+    file = project / "lanternfish.toml"
+    file.write_text(f'role = "{new_role(tenant, "till")}"\nurl = "public"\n{file.read_text()}')
+
+    url = json.loads(key.cli("deploy", "--json", cwd=project).stdout)["url"]
+
+    assert browse("GET", url).status == 200
+
+
+def test_a_vpc_config_is_refused_since_it_would_protect_nothing(tenant):
+    with refused(400, "InvalidParameterValueException", "VpcConfig would protect nothing"):
+        tenant.deploy(VpcConfig={"SubnetIds": ["subnet-0a"], "SecurityGroupIds": ["sg-01"]})
 
 
 def test_a_call_that_is_not_in_the_table_of_operations_is_refused_though_a_handler_would_take_it(tenant):

@@ -65,6 +65,8 @@ def test_a_weighted_alias_keeps_its_shares(up):
     assert_shares([int(line[-1]) for line in shop.printed_after("f", "event ")], 1, 3, 0.3)
 
     url = shop.must("POST", "/2021-10-31/functions/f/url?Qualifier=live", {"AuthType": "NONE"})["FunctionUrl"]
+    grant = dict(StatementId="all", Action="lambda:InvokeFunctionUrl", Principal="*")
+    shop.must("POST", "/2015-03-31/functions/f/policy?Qualifier=live", grant)
     time.sleep(0.5)
     link = http.client.HTTPConnection(shop.hosts[0])
 

@@ -6,12 +6,18 @@
 
 **Cause:** Any ARN was accepted, so that accounts need not use roles.
 
-**Fix:** An account that has a role can't newly name one that it lacks. What is deployed goes on, and may repeat its role. A role of the account 000000000000,
-which `lanternfish deploy` names by default, says that there is none.
+**Fix:** An account that has a role can't newly name one that it lacks. A role of the account 000000000000, which `lanternfish deploy` names by default, says that there is none.
+A function that such an account creates with no role, or whose role it takes away, gets an empty boundary, and so invokes nothing. What is deployed goes on, and may repeat its role.
 
-**Test:** `test_an_account_with_roles_cannot_name_one_that_it_lacks`.
+**Tried:** The first fix let a function with no role invoke everything. So deleting `role` from `lanternfish.toml`, or a role's ARN from LocalStack, whose account is 000000000000, still widened its rights.
+Refusing those functions was weighed. But most invoke nothing, and a deploy key can't create a role for them.
 
-**Cost:** In such an account a role must be created before it is named, as on Lambda. A function with no role may still invoke all the others.
+**Test:** The first three in `tests/test_roles.py`.
 
-**Not tried:** Closing what is left. The manual of 0.3.0 lets a function without a role invoke the others, and `lanternfish deploy` gives none by default, so programs that follow it would stop.
-`test_a_function_without_a_role_invokes_nothing_in_an_account_that_has_roles` is expected to fail.
+**Cost:** In such an account a role must be created before it is named, as on Lambda, and a new function needs one to invoke others. Its destinations, and a schedule with no role, still work: each names its one target, and no code chooses that.
+
+## What is left
+
+A function whose account had no role when it was created may invoke all of that account's functions, until it is given one. No fix can both close that and keep what is deployed running: which functions a handler calls is decided
+by its code and its payloads, so no smaller right can be worked out for it. Closing it with the account's first role would let `CreateRole` stop functions that have nothing to do with that role.
+`test_a_function_from_before_its_accounts_first_role_invokes_nothing_without_one` is expected to fail.

@@ -1,12 +1,16 @@
-# A URL with `NONE` is public without the permission that Lambda needs
+# A URL with `NONE` was public without the permission that Lambda needs
 
 **Found by:** a model reading the manual for unsafe defaults.
 
-**Showed:** On Lambda such a URL answers 403 until a statement lets `*` call it. Here it answers at once.
+**Showed:** On Lambda such a URL answers 403 until a statement lets `*` call it. Here it answered at once.
 
-**Cause:** `AuthType` alone decides until the function has a policy.
+**Cause:** `AuthType` alone decided until the function had a policy.
 
-**Fix:** None yet, and none was tried. The manual of 0.3.0 promises this, so programs that create a public URL without a permission would stop working. A fix
-would give each new URL an empty policy, have `lanternfish deploy` add the statement, and let deploy keys do that.
+**Fix:** Every request that Lambda would accept now gets Lambda's rule: a URL that it creates with `NONE`, or changes to that, is marked as needing the statement. Two kinds keep the old rule, and no program for Lambda can send either.
+One is from `lanternfish deploy`, of this release or the last, whose file says `url = "public"` and whose key may be unable to add a permission. The other is for a function with no role. URLs that are open stay so.
 
-**Test:** `test_a_new_url_is_closed_until_a_permission_opens_it`, which is expected to fail.
+**Rejected:** Giving each new URL an empty policy. That outlives the URL, and would have closed one that `deploy` later made in its place.
+
+**Test:** `test_the_url_of_a_function_with_a_role_is_closed_until_a_permission_opens_it` and the next two.
+
+**Cost:** A program that was written for 0.3.0, and opens a URL for a function with a role, must add the permission. Terraform's provider does so by itself. The rule waits for `upgrade finish`, since older front-ends don't know the mark.

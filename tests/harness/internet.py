@@ -45,11 +45,13 @@ deaf = socket.create_server((ADDRESS, 82))
 
 
 def answer(query, over_udp):
-    """Every name has ADDRESS, but one that begins with `long` is told only over TCP. It also reveals a NAT64 prefix."""
+    """Every name has ADDRESS, or a private one if it ends in `.internal`. One that begins with `long` is told only over TCP.
+    It also reveals a NAT64 prefix."""
     question = query[12 : query.index(0, 12) + 5]
     truncated = over_udp and question[1:].startswith(b"long")
     found = question[-4:-2] == b"\0\1" and not truncated
-    record = struct.pack(">HHHIH", 0xC00C, 1, 1, 60, 4) + socket.inet_aton(ADDRESS)
+    address = "10.9.0.5" if question[:-4].endswith(b"\x08internal\0") else ADDRESS
+    record = struct.pack(">HHHIH", 0xC00C, 1, 1, 60, 4) + socket.inet_aton(address)
     if question == b"\x08ipv4only\x04arpa\0\0\x1c\0\1":
         translated = socket.inet_pton(socket.AF_INET6, "2001:db8:46::192.0.0.170")
         found, record = True, struct.pack(">HHHIH", 0xC00C, 28, 1, 60, 16) + translated

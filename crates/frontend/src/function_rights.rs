@@ -115,7 +115,8 @@ impl Rights {
         let check = move |rights: &Self| match rights.may(iam::INVOKE, &arn) {
             true => Ok(()),
             false => Err(ApiError::forbidden(format!(
-                "The role of {}, or the limited key that deployed it, does not allow lambda:InvokeFunction on {arn}.",
+                "The role of {}, or the limited key that deployed it, does not allow lambda:InvokeFunction on {arn}. \
+                 In an account that has roles, a new function needs one for that.",
                 rights.caller.name
             ))),
         };

@@ -75,16 +75,25 @@ pub fn is_created(account: &Account, role_arn: &str) -> bool {
     role_with_arn(account, role_arn).is_some()
 }
 
+/// Whether the account has a role that is not deleted.
+pub fn is_in_use(account: &Account) -> bool {
+    roles::all(account).next().is_some()
+}
+
+/// Lambda's API demands an ARN, so this kind stands for no role. Lambda itself would refuse it.
+pub fn is_none(role_arn: &str) -> bool {
+    role_arn.starts_with(NO_ROLE)
+}
+
 /// For a role that is being given to a function or a schedule. One that does not exist could invoke everything, so an account
 /// that has roles must not get one by a typing error.
 pub fn check_exists(account: &Account, role_arn: &str) -> Result<(), ApiError> {
-    if is_created(account, role_arn) || role_arn.starts_with(NO_ROLE) || roles::all(account).next().is_none()
-    {
+    if is_created(account, role_arn) || is_none(role_arn) || !is_in_use(account) {
         return Ok(());
     }
     Err(ApiError::invalid(format!(
-        "The role {role_arn} does not exist in the account {}. Create it first. To go without a role, which allows \
-         invoking all of the account's functions, name {NO_ROLE}none.",
+        "The role {role_arn} does not exist in the account {}. Create it first, or name {NO_ROLE}none to go \
+         without one.",
         account.tenant.id
     )))
 }

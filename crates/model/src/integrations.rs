@@ -7,7 +7,7 @@ use crate::{Destination, FunctionPatterns, OnlyInRecords, Provenance, Since, Tag
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Integrations {
-    /// Only stored. What a function reaches is decided by its tenant's private networks.
+    /// Only stored, and only by releases before 0.4.0. What a function reaches is decided by its tenant's private networks.
     #[serde(with = "OnlyInRecords")]
     pub vpc: Option<VpcConfig>,
     /// Only stored.
@@ -17,7 +17,7 @@ pub struct Integrations {
     #[serde(with = "OnlyInRecords")]
     pub dead_letter_target: Option<Destination>,
     /// A limited key's functions, if that key deployed this version and nobody else gave it a role that exists. It may then
-    /// invoke only those, and read no secret.
+    /// invoke only those, and read no secret. It is empty if the version [needs a role](Provenance::needs_role).
     pub boundary: Option<FunctionPatterns>,
     /// See [`Version::update_provenance`].
     #[serde(with = "OnlyInRecords")]

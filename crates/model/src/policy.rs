@@ -50,12 +50,13 @@ pub enum Action {
 }
 
 impl Function {
-    /// Whether one of its URLs may be called without a signature. `AuthType` alone decides that until the URL's
-    /// function or alias is given a policy. From then on the policy must allow it too, as on Lambda.
+    /// Whether one of its URLs may be called without a signature. As on Lambda, a policy must allow that too.
+    /// But unless the URL [needs a permission](FunctionUrl::needs_permission), `AuthType` alone decides until there is one.
     pub fn is_open_to_everyone(&self, url: &FunctionUrl) -> bool {
         let opens_url = |it: &Statement| it.is_for_everyone && matches!(it.action, Action::InvokeUrl { .. });
         let policy = self.policies.get(url.alias.as_deref().unwrap_or_default());
         let policy = policy.filter(|policy| !policy.is_only_for_services);
-        url.is_public && policy.is_none_or(|policy| policy.statements.iter().any(opens_url))
+        url.is_public
+            && policy.map_or(!url.needs_permission, |policy| policy.statements.iter().any(opens_url))
     }
 }

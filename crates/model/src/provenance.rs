@@ -13,6 +13,9 @@ pub struct Provenance {
     /// The same for the last deploy. It differs while an image is being pulled.
     pub last_deploy: Option<FunctionPatterns>,
     pub limited_key_chose_role: bool,
+    /// It was created without a role, or lost its own, while its account had roles.
+    #[serde(default)]
+    pub needs_role: bool,
 }
 
 impl Provenance {
@@ -22,6 +25,7 @@ impl Provenance {
             code: boundary.clone(),
             last_deploy: boundary.clone(),
             limited_key_chose_role: boundary.is_some(),
+            needs_role: false,
         }
     }
 }
@@ -34,7 +38,9 @@ impl Version {
         let mut provenance =
             it.provenance.take().map_or_else(|| Provenance::implied_by(&it.boundary), |stored| *stored);
         update(&mut provenance);
+        provenance.needs_role &= !it.has_created_role;
         it.boundary = match provenance.limited_key_chose_role {
+            _ if provenance.needs_role => Some(FunctionPatterns(Vec::new())),
             true => Some(provenance.code.clone().unwrap_or_default()),
             false => provenance.code.clone().filter(|_| !it.has_created_role),
         };

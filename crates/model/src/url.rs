@@ -16,6 +16,9 @@ pub struct FunctionUrl {
     pub alias: Option<String>,
     /// Its `AuthType` is `NONE`. Otherwise a request must be signed with one of the tenant's keys.
     pub is_public: bool,
+    /// `NONE` alone does not open it, even while it has no policy.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub needs_permission: bool,
     /// Its `InvokeMode` is `RESPONSE_STREAM`.
     #[serde(default)]
     pub is_streamed: bool,

@@ -40,6 +40,10 @@ def connect(host, port):
     return "connected"
 
 
+def resolve(name):
+    return socket.gethostbyname(name)
+
+
 def keep_connection(host):
     kept[host] = socket.create_connection((host, 81))
     return "connected"

@@ -132,13 +132,6 @@ resource "aws_lambda_function" "app" {
     log_format = "JSON"
     log_group  = aws_cloudwatch_log_group.app.name
   }
-  dynamic "vpc_config" {
-    for_each = var.is_changed ? [] : [1]
-    content {
-      subnet_ids         = ["subnet-0a", "subnet-0b"]
-      security_group_ids = ["sg-01"]
-    }
-  }
 }
 
 resource "aws_iam_role" "failed" {

@@ -95,7 +95,7 @@ async fn create(caller: Caller, body: axum::body::Body) -> Created {
         };
         put_code(Arc::make_mut(&mut function.latest));
         request.settings.apply(&named, account, &mut function)?;
-        provenance::note_creation(Arc::make_mut(&mut function.latest));
+        provenance::note_creation(account, Arc::make_mut(&mut function.latest));
         tags::add(&mut function, &tags)?;
         let version =
             if request.publish { versions::publish(&mut function, None)? } else { function.latest.clone() };

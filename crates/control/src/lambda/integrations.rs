@@ -1,4 +1,6 @@
-//! A version's `VpcConfig`, `TracingConfig` and `DeadLetterConfig`. The first two are only stored.
+//! A version's `VpcConfig`, `TracingConfig` and `DeadLetterConfig`. The second is only stored.
+
+use std::collections::BTreeSet;
 
 use model::{Account, Destination, Function, Integrations, ProtocolVersion, VpcConfig};
 use serde::Deserialize;
@@ -7,7 +9,6 @@ use serde_json::{Value, json};
 use super::event_policies::{check_role, destination};
 use super::named::Named;
 use crate::error::{Error, Result};
-use crate::request::{in_range, plain_name};
 
 const TWO_FAILURE_TARGETS_FROM: ProtocolVersion = ProtocolVersion(11);
 
@@ -55,18 +56,19 @@ impl Wanted {
 
     pub fn apply(&self, integrations: &mut Integrations) -> Result<()> {
         if let Some(vpc) = &self.vpc_config {
-            in_range("vpcConfig.subnetIds", vpc.subnet_ids.len(), 0..=16)?;
-            in_range("vpcConfig.securityGroupIds", vpc.security_group_ids.len(), 0..=5)?;
-            vpc.subnet_ids
-                .iter()
-                .chain(&vpc.security_group_ids)
-                .try_for_each(|id| plain_name("vpcConfig", id, 64))?;
             if vpc.subnet_ids.is_empty() != vpc.security_group_ids.is_empty() {
                 return Err(Error::invalid(
                     "SubnetIds and SecurityGroupIds must coexist or be both empty lists.",
                 ));
             }
-            integrations.vpc = (!vpc.subnet_ids.is_empty()).then(|| vpc.clone());
+            if vpc.subnet_ids.is_empty() {
+                integrations.vpc = None;
+            } else if !integrations.vpc.as_ref().is_some_and(|stored| is_same(stored, vpc)) {
+                return Err(Error::invalid(
+                    "VpcConfig would protect nothing, as Lanternfish Functions has no subnets or security groups. Leave it \
+                     out: every function reaches the internet, and the private networks that the operator has granted.",
+                ));
+            }
         }
         if let Some(tracing) = &self.tracing_config {
             integrations.is_traced = match tracing.mode.as_deref() {
@@ -77,6 +79,17 @@ impl Wanted {
         }
         Ok(())
     }
+}
+
+/// Clients repeat what an earlier release stored, and Terraform does so in any order.
+fn is_same(one: &VpcConfig, other: &VpcConfig) -> bool {
+    let [one, other] = [one, other].map(|it| {
+        (
+            BTreeSet::from_iter(it.subnet_ids.iter().chain(&it.security_group_ids)),
+            it.ipv6_allowed_for_dual_stack,
+        )
+    });
+    one == other
 }
 
 /// Until cluster version 11 a failed event leaves one record, so one of two different targets would get nothing.
@@ -109,4 +122,19 @@ pub fn describe(integrations: &Integrations, own_arn: &str, described: &mut Valu
         described["DeadLetterConfig"] =
             json!({ "TargetArn": format!("{account}:function:{function}{qualifier}") });
     }
+}
+
+#[test]
+fn a_stored_vpc_config_can_be_repeated_or_removed_but_not_changed() {
+    let vpc = |subnets: &[&str], groups: &[&str]| json!({ "SubnetIds": subnets, "SecurityGroupIds": groups });
+    let stored = serde_json::from_value(vpc(&["subnet-a", "subnet-b"], &["sg-1"])).ok();
+    let mut integrations = Integrations { vpc: stored, ..Integrations::default() };
+    let mut keeps_one = |vpc: Value| {
+        let wanted: Wanted = serde_json::from_value(json!({ "VpcConfig": vpc })).unwrap();
+        wanted.apply(&mut integrations).ok().map(|()| integrations.vpc.is_some())
+    };
+
+    assert_eq!(keeps_one(vpc(&["subnet-b", "subnet-a"], &["sg-1"])), Some(true));
+    assert_eq!(keeps_one(vpc(&["subnet-a", "subnet-b"], &["sg-2"])), None);
+    assert_eq!(keeps_one(vpc(&[], &[])), Some(false));
 }

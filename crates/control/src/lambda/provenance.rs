@@ -1,6 +1,6 @@
 //! Notes which key made each change to `$LATEST`, as far as that limits what its code may do.
 
-use model::{FunctionPatterns, Version};
+use model::{Account, FunctionPatterns, Version};
 
 use crate::access;
 
@@ -8,10 +8,11 @@ fn key_functions() -> Option<FunctionPatterns> {
     access::scope().map(|scope| scope.functions)
 }
 
-pub fn note_creation(version: &mut Version) {
+pub fn note_creation(account: &Account, version: &mut Version) {
     version.update_provenance(|it| {
         (it.code, it.last_deploy) = (key_functions(), key_functions());
         it.limited_key_chose_role = it.code.is_some();
+        it.needs_role = iam::is_in_use(account);
     });
 }
 
@@ -30,6 +31,10 @@ pub fn note_code(version: &mut Version) {
 pub fn note_settings(old: &Version, new: &mut Version, names_role: bool) {
     let gives_role = names_role && (new.role != old.role || new.integrations.has_created_role);
     let changes_code = !run_the_same_code(old, new);
+    if old.integrations.has_created_role {
+        // Or giving up a role would give more rights than the role had.
+        new.update_provenance(|it| it.needs_role = true);
+    }
     new.update_provenance(|it| match key_functions() {
         None => it.limited_key_chose_role &= !gives_role,
         Some(key) if changes_code => {

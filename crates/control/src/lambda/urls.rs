@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::http::StatusCode;
 use axum::routing::get;
-use model::{Cors, Function, FunctionUrl, Qualifier};
+use model::{Cors, Function, FunctionUrl, ProtocolVersion, Qualifier, Version};
 use rand::distr::{Alphanumeric, SampleString};
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
@@ -17,6 +17,8 @@ use crate::{Routes, timestamp};
 
 /// They go into the headers of answers.
 const CORS_BYTES: usize = 4096;
+/// Older front-ends would take such a URL for a public one.
+const NEEDS_PERMISSION_FROM: ProtocolVersion = ProtocolVersion(11);
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -49,12 +51,12 @@ async fn create(named: Named, Body(request): Body<Request>) -> Created {
     };
     request.apply(&mut url)?;
     let edit = |function: &mut Function| {
-        named.version_in(function)?;
+        let needs_permission = url.is_public && request.needs_permission(named.version_in(function)?);
         if position(&named, function).is_ok() {
             return Err(Error::conflict(format!("{} has a URL already", named.arn())));
         }
         request.check_alias(function, &url, true)?;
-        function.urls.push(url.clone());
+        function.urls.push(FunctionUrl { needs_permission, ..url.clone() });
         function.urls.sort_by(|a, b| a.alias.cmp(&b.alias));
         created(describe_new(&named, &url))
     };
@@ -71,7 +73,11 @@ async fn update(named: Named, Body(request): Body<Request>) -> Reply {
         let position = position(&named, function)?;
         let mut url = function.urls[position].clone();
         request.apply(&mut url)?;
-        request.check_alias(function, &url, url.is_public && !function.urls[position].is_public)?;
+        let opens = url.is_public && !function.urls[position].is_public;
+        if opens {
+            url.needs_permission = request.needs_permission(named.version_in(function)?);
+        }
+        request.check_alias(function, &url, opens)?;
         function.urls[position] = url;
         Ok(Json(describe(&named, &function.urls[position])))
     };
@@ -92,6 +98,14 @@ async fn list(named: Named, Query(paging): Query<Paging>) -> Reply {
 }
 
 impl Request {
+    /// Every request that Lambda would accept gets Lambda's rule. It would accept neither one from `deploy`, whose file says
+    /// who may call, nor a function with no role.
+    fn needs_permission(&self, version: &Version) -> bool {
+        self.alias_revision_id.is_none()
+            && !iam::is_none(&version.role)
+            && wire::cluster_version() >= NEEDS_PERMISSION_FROM
+    }
+
     /// Opening also gives the alias a new revision, which fails the move of a command that has found the URL closed.
     fn check_alias(&self, function: &mut Function, url: &FunctionUrl, opens: bool) -> Result<()> {
         let alias = url.alias.as_ref().and_then(|name| function.aliases.get_mut(name));
