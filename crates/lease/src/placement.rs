@@ -1,7 +1,7 @@
 //! One placement node: for each partition, either its owner or a candidate to become it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -43,6 +43,8 @@ pub struct PlacementConfig {
     pub placements: u16,
     pub partitions: u16,
     pub keep_alive: Duration,
+    /// This node's address, if the cluster has other machines. They go on if this one is paused with its clock.
+    pub machine: Option<IpAddr>,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -99,9 +101,37 @@ impl Placement {
     }
 
     pub fn request(&mut self, caller: CallerId, request: Request, now: Time, out: &mut Vec<Effect>) {
+        self.take_in(caller, request, false, now, out);
+    }
+
+    /// Takes a request that the node has no time for just now. The node must then call
+    /// [`serve_queued`](Self::serve_queued) until the queue is empty, and until then all acquires join it.
+    pub fn enqueue(&mut self, caller: CallerId, request: Request, now: Time, out: &mut Vec<Effect>) {
+        self.take_in(caller, request, true, now, out);
+    }
+
+    fn take_in(&mut self, caller: CallerId, request: Request, must_queue: bool, now: Time, out: &mut Vec<Effect>) {
+        match request.question().and_then(|(partition, _)| self.owner(partition, now, out)) {
+            Some((owner, mut context)) if owner.needs_witness() => {
+                owner.await_witness(caller, request, must_queue, &mut context)
+            }
+            _ => self.serve(caller, request, must_queue, now, out),
+        }
+    }
+
+    fn serve_witnessed(&mut self, partition: PartitionId, now: Time, out: &mut Vec<Effect>) {
+        while let Some((owner, mut context)) = self.owner(partition, now, out)
+            && let Some(it) = owner.take_witnessed(&mut context)
+        {
+            self.serve(it.caller, it.request, it.must_queue, now, out);
+        }
+    }
+
+    fn serve(&mut self, caller: CallerId, request: Request, must_queue: bool, now: Time, out: &mut Vec<Effect>) {
         match request {
-            Request::Acquire(partition, acquire) if self.has_queued() => {
-                self.enqueue(caller, partition, acquire)
+            Request::Acquire(partition, acquire) if must_queue || self.has_queued() => {
+                let queued = QueuedAcquire { caller, partition, acquire, queued_at: self.awake.now };
+                self.queue.push(queued.acquire.target.tenant, 1, queued);
             }
             Request::Acquire(partition, acquire) => self.acquire(caller, partition, acquire, now, out),
             Request::Authorize(partition, acquire) => {
@@ -154,13 +184,6 @@ impl Placement {
             }
             Request::Tallies { .. } => {}
         }
-    }
-
-    /// Takes an acquire that the node has no time for just now. The node must then call
-    /// [`serve_queued`](Self::serve_queued) until the queue is empty, and until then all acquires join it.
-    pub fn enqueue(&mut self, caller: CallerId, partition: PartitionId, acquire: Acquire) {
-        let queued = QueuedAcquire { caller, partition, acquire, queued_at: self.awake.now };
-        self.queue.push(queued.acquire.target.tenant, 1, queued);
     }
 
     /// Answers up to `count` queued acquires, and returns how many of them it shed.
@@ -234,6 +257,7 @@ impl Placement {
         let partition = message.partition.unwrap_or_else(|| self.catalog.partition_of(host));
         if let Some((owner, mut context)) = self.owner(partition, now, out) {
             owner.hear(message, &mut context);
+            self.serve_witnessed(partition, now, out);
         } else if let Some(Standing::Candidate(candidate)) = self.partitions.get_mut(usize::from(partition.0))
         {
             candidate.hear(&message, &self.catalog, self.awake.now);
@@ -281,6 +305,7 @@ impl Placement {
     /// partition's tick has more.
     pub fn tick_partition(&mut self, partition: PartitionId, now: Time, out: &mut Vec<Effect>) -> bool {
         self.awake.tick(now);
+        self.serve_witnessed(partition, now, out);
         let context = &mut Context {
             now,
             awake: self.awake.now,

@@ -51,6 +51,7 @@ impl Node {
     ) -> anyhow::Result<Rc<Self>> {
         let peers = || config.topology.with_role(Role::Placement);
         let position = peers().position(|node| node.name == config.node.name);
+        let machine = config.node.address.ip();
         let config = PlacementConfig {
             id: PlacementId(
                 position.context("this node is not a placement node of its topology")?.try_into()?,
@@ -59,6 +60,7 @@ impl Node {
             placements: peers().count().try_into()?,
             partitions: config.topology.partitions,
             keep_alive: Duration::from_secs(config.settings.keep_alive_s.into()),
+            machine: config.topology.nodes.iter().any(|it| it.address.ip() != machine).then_some(machine),
         };
         let placement = RefCell::new(Placement::new(config, catalog, now()));
         placement.borrow_mut().zones.placements = peers().map(model::Node::zone_id).collect();
@@ -134,9 +136,7 @@ impl Node {
             Input::Request(_, Request::Tallies { tenant, second, tallies }) => {
                 self.watches.borrow_mut().hear(tenant, second, tallies)
             }
-            Input::Request(caller, Request::Acquire(partition, acquire)) if is_behind => {
-                placement.enqueue(caller, partition, acquire)
-            }
+            Input::Request(caller, request) if is_behind => placement.enqueue(caller, request, now, out),
             Input::Request(caller, request) => placement.request(caller, request, now, out),
             // What an older link still held must not come after the report on a newer one.
             Input::News(link, _, message) if self.routes.borrow().link_of(message.host) != Some(link) => {}

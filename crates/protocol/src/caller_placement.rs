@@ -36,6 +36,20 @@ pub enum Request {
     OldRuns(PartitionId, Acquire, u32),
 }
 
+impl Request {
+    /// Whose owner is to answer it, if it needs an answer.
+    pub fn question(&self) -> Option<(PartitionId, Ticket)> {
+        match self {
+            Self::Acquire(partition, it)
+            | Self::Authorize(partition, it)
+            | Self::Terms(partition, it)
+            | Self::OldRuns(partition, it, _) => Some((*partition, it.ticket)),
+            Self::AccountRevision(partition, ticket, _) => Some((*partition, *ticket)),
+            Self::Unused(..) | Self::Reach { .. } | Self::Tallies { .. } => None,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Unused {
     pub lease: Lease,

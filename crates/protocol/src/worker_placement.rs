@@ -59,6 +59,11 @@ pub enum HostEvent {
     TemplateEvicted(VersionId),
     /// The answer to the [`HostCommand::StoreLevels`] of this serial.
     LevelsStored(u64),
+    /// The answer to a [`HostCommand::ShowClock`], with the host's own time.
+    ClockShown {
+        echo: Time,
+        stamp: Time,
+    },
 }
 
 /// What a seat that is not leased stands for.
@@ -269,4 +274,6 @@ pub enum HostCommand {
         seat: SeatNumber,
         serial: Serial,
     },
+    /// Answer at once. It has the owner's time. Since version 11.
+    ShowClock(Time),
 }

@@ -348,7 +348,11 @@ pub const CLAUSES: &[Clause] = &[
     clause("forfeit-what-is-no-longer-charged", "frozen_with_its_clock_kills", "lease/src/owner/hearing.rs",
         "«self.unreported.is_settled()»", "false"),
     clause("notice-a-freeze", "frozen_with_its_clock_serves", "lease/src/owner/hearing.rs",
-        "«member.clock.has_outrun_ours(heartbeat.stamp, context.now)»", "false"),
+        "«member.clock.has_outrun_ours(stamp, context.now)»", "false"),
+    clause("witness-on-another-machine", "frozen_together_with", "lease/src/owner/witness.rs",
+        "«it.ip() != ours»", "true"),
+    clause("keep-the-lowest-ceiling", "whose_freeze_was_short", "lease/src/owner/host_clock.rs",
+        "«*stamp < theirs + at_most(*echo - ours)»", "true"),
     clause("overdue-by-the-callers-deadline", "reached_its_worker_late", "scheduler/src/lib.rs",
         "«deadline.min(callers_deadline(run))»", "deadline"),
 

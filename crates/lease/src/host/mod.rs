@@ -210,6 +210,7 @@ impl Host {
                     out.push(HostEffect::Prewarm { seat, held, version, is_provisioned });
                 }
             }
+            HostCommand::ShowClock(echo) => self.tell_owner(HostEvent::ClockShown { echo, stamp: now }, out),
             HostCommand::Forfeit { seat, serial } => _ = self.forfeited.insert(seat, serial),
             HostCommand::Pin(pinned) => out.push(HostEffect::Pin(pinned)),
             HostCommand::BuildTemplate(version) => out.push(HostEffect::BuildTemplate(version)),

@@ -21,9 +21,9 @@ impl Owner {
     pub fn hear(&mut self, message: FromHost, context: &mut Context) {
         let index = self.enrol(message.host, context);
         let member = &self.members[index];
-        if let HostEvent::Heartbeat(heartbeat) | HostEvent::Report(Report { heartbeat, .. }) = &message.news
+        if let HostEvent::Heartbeat(Heartbeat { stamp, .. }) | HostEvent::Report(Report { heartbeat: Heartbeat { stamp, .. }, .. }) | HostEvent::ClockShown { stamp, .. } = message.news
             && member.reported == Some(message.incarnation)
-            && member.clock.has_outrun_ours(heartbeat.stamp, context.now)
+            && member.clock.has_outrun_ours(stamp, context.now)
         {
             self.leader_lease.discard_proof(context.now);
             self.members.iter_mut().for_each(|member| member.clock = HostClock::default());
@@ -47,6 +47,7 @@ impl Owner {
             HostEvent::StartFailed(version) => self.prewarmer.back_off(version, context.now),
             HostEvent::Template(version, state) => self.hear_of_template(index, version, state, context.now),
             HostEvent::TemplateEvicted(version) => self.templates.note_eviction(version),
+            HostEvent::ClockShown { echo, .. } => self.clock_shown(index, echo, context),
             HostEvent::LevelsStored(serial) => self.levels_stored(index, serial),
         }
     }
@@ -136,6 +137,7 @@ impl Owner {
         if follows_us && member.in_step {
             member.hear(&heartbeat, self.recounts.rounds, context);
             self.count_report(index);
+            self.note_echo(index, heartbeat.echo);
         } else if !member.in_step && member.called_at.is_none_or(|at| context.now - at >= CALL_AGAIN_AFTER) {
             // A restarted host may have followed a successor of ours before it forgot.
             if from.epoch.is_some() || self.may_admit(index) {

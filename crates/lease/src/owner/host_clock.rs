@@ -20,6 +20,7 @@ pub struct HostClock {
     bound: Option<(Time, Time)>,
     /// When our clock showed the first, the host's showed at most the second.
     ceiling: Option<(Time, Time)>,
+    first_read: Option<Time>,
     known_until: Time,
 }
 
@@ -32,15 +33,23 @@ impl HostClock {
         if self.bound.is_none() || !possible.contains(&self.at_least(now)) {
             self.bound = Some((now, *stamp));
         }
-        self.ceiling = Some((*echo, *stamp));
+        // The lowest is kept, or heartbeats that queued up while our clock stood still would raise it step by step.
+        if self.ceiling.is_none_or(|(ours, theirs)| *stamp < theirs + at_most(*echo - ours)) {
+            self.ceiling = Some((*echo, *stamp));
+        }
+        self.first_read.get_or_insert(now);
         if round_trip <= QUICK {
             self.known_until = now + STAYS_KNOWN;
         }
     }
 
-    /// Whether the host's clock has gone further since its last heartbeat than ours allows. Ours has then stood still.
+    /// Whether the host's clock has gone further since its earlier heartbeats than ours allows. Ours has then stood still.
     pub fn has_outrun_ours(&self, stamp: Time, now: Time) -> bool {
         self.ceiling.is_some_and(|(ours, theirs)| stamp > theirs + at_most(now - ours) + HEARTBEAT)
+    }
+
+    pub fn first_read(&self) -> Option<Time> {
+        self.first_read
     }
 
     /// [`at_least`](Self::at_least) is out by less than a lease's slack.

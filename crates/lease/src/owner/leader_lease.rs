@@ -52,6 +52,11 @@ impl LeaderLease {
         now < self.proof_until
     }
 
+    /// The time that our proof dates from.
+    pub fn proven(&self) -> Option<Time> {
+        (self.proof_until > Time(0)).then(|| self.proof_until.earlier_by(PROOF))
+    }
+
     pub fn discard_proof(&mut self, now: Time) {
         (self.proof_until, self.proof_counts_from, self.confirmed) = (Time(0), now, None);
     }

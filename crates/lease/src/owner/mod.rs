@@ -4,7 +4,7 @@
 //!
 //! - an invoke: `grant`, by the limits in `accounts`, with a `choice` from `seats`, counted in `work`, and perhaps an `eviction`; `recount` before a 429; `sweep` afterwards;
 //! - hosts: `member`, `hearing`, `host_clock`, `suspicion`;
-//! - a takeover: `leader_lease`, `unreported`, `recording`, `roster`, `demand`, `backlog`;
+//! - a takeover: `leader_lease`, `witness`, `unreported`, `recording`, `roster`, `demand`, `backlog`;
 //! - starts ahead of demand: `prewarm`, `alias_move`, `provisioning`, `templates`;
 //! - the rest: `moving`, `status`.
 
@@ -34,6 +34,7 @@ mod suspicion;
 mod sweep;
 mod templates;
 mod unreported;
+mod witness;
 mod work;
 
 use std::collections::BTreeSet;
@@ -54,6 +55,7 @@ use recount::Recounts;
 use seats::{SeatId, Seats};
 use templates::Templates;
 use unreported::UnreportedUsage;
+use witness::Witnesses;
 
 use crate::budget::Rank;
 use crate::placement::Context;
@@ -71,6 +73,7 @@ pub struct Owner {
     keep_alive: Duration,
     catalog: Arc<Catalog>,
     leader_lease: LeaderLease,
+    witnesses: Witnesses,
     unreported: UnreportedUsage,
     accounts: Accounts,
     recorder: Recorder,
@@ -135,6 +138,7 @@ impl Owner {
             keep_alive: config.keep_alive,
             catalog: catalog.clone(),
             leader_lease: LeaderLease::new(epoch),
+            witnesses: Witnesses::new(config.machine),
             unreported: UnreportedUsage::new(partition, catalog),
             accounts: Accounts::new(partition, catalog, context.now),
             recorder: Recorder::new(context.now),
@@ -197,7 +201,7 @@ impl Owner {
 
     /// For an owner that steps down. Their callers would not ask again if this node were to own the partition next.
     pub fn dismiss_waiters(&self, context: &mut Context) {
-        for (caller, ticket) in self.recounts.waiters().chain(self.backlog.waiters()) {
+        for (caller, ticket) in self.recounts.waiters().chain(self.backlog.waiters()).chain(self.witnesses.waiters()) {
             context.out.push(Effect::Respond(caller, Response::Denied(ticket, Denial::NotNow)));
         }
     }
@@ -209,6 +213,7 @@ impl Owner {
                 // A caller that linked while our proof had lapsed was told nothing.
                 self.announced &= self.is_serving(context.now);
                 self.renew_authority(context);
+                self.tend_witnesses(context);
                 self.suspect(context);
                 self.mark_slow_hosts();
                 TickPart::LostCallers

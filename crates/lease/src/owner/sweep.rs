@@ -99,6 +99,7 @@ impl Owner {
         for &caller in callers {
             self.backlog.forget(caller);
             self.recounts.forget(caller);
+            self.witnesses.forget(caller);
         }
         self.complaints_changed();
         self.lost_callers.callers.extend(callers);

@@ -134,7 +134,7 @@ impl World {
         match (peer, packet) {
             (Node::Placement(_), Packet::Opened) => {
                 for worker in self.doubted(node) {
-                    let request = Request::Reach { worker: worker.address(), reachable: false };
+                    let request = Request::Reach { worker: self.setup.address_of(worker), reachable: false };
                     self.send(port, Packet::Request(request));
                 }
             }
@@ -425,7 +425,7 @@ impl World {
                 self.send_to(
                     node,
                     to,
-                    Packet::Request(Request::Reach { worker: worker.address(), reachable }),
+                    Packet::Request(Request::Reach { worker: self.setup.address_of(worker), reachable }),
                 );
             }
             self.after(Duration::ZERO, Event::Tick(node));

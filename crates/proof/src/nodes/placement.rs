@@ -7,7 +7,7 @@ use lease::time::OWNER_TICK;
 use lease::tuning::ACQUIRE_WINDOW;
 use lease::{CallerId, Effect, Placement, PlacementConfig, Time};
 use model::{PartitionId, PlacementId};
-use protocol::{PartitionStatus, Request, Response};
+use protocol::{PartitionStatus, Response};
 
 use crate::world::{Event, Node, Packet, Port, World};
 
@@ -28,6 +28,7 @@ impl World {
             placements: self.setup.placements,
             partitions: self.setup.partitions,
             keep_alive: self.setup.keep_alive,
+            machine: (self.setup.machines > 1).then(|| self.setup.address_of(node).ip()),
         };
         let mut protocol = Placement::new(config, self.etcd.subscribe(node), self.clock(node));
         protocol.zones.placements = self.setup.placement_nodes().map(|it| self.setup.zone_of(it)).collect();
@@ -70,11 +71,9 @@ impl World {
             (_, Packet::Request(request)) => {
                 self.judge.requested(node, &request, self.now);
                 let is_slow = self.setup.acquires_per_tick.is_some();
-                self.place(node, |placement, now, out| match request {
-                    Request::Acquire(partition, acquire) if is_slow => {
-                        placement.enqueue(caller, partition, acquire)
-                    }
-                    request => placement.request(caller, request, now, out),
+                self.place(node, |placement, now, out| match is_slow {
+                    true => placement.enqueue(caller, request, now, out),
+                    false => placement.request(caller, request, now, out),
                 });
             }
             (worker, Packet::Opened) => {

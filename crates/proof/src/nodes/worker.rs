@@ -61,7 +61,7 @@ impl World {
             |event| matches!(event, Event::GuardFires(at, _) | Event::WorkerTends(at, _) if at == node),
         );
         let config = SchedulerConfig {
-            address: node.address(),
+            address: self.setup.address_of(node),
             zone: self.setup.zone_of(node),
             incarnation: Incarnation(self.machines[&node].lives << 32),
             hosts: self.setup.hosts_of(node).iter().map(|spec| spec.id).collect(),

@@ -29,6 +29,8 @@ const GREEDY: [Name; 3] = [name(2, "a"), name(2, "b"), name(3, "c")];
 pub const SEEDS_WITH_ZONES: Range<u64> = 250_000_000..500_000_000;
 /// In these, workers are also stopped in the ordinary way.
 pub const SEEDS_WITH_STOPS: Range<u64> = 500_000_000..1_000_000_000;
+/// In these, and in as many at the end of every further so many seeds, the nodes are on several machines.
+pub const SEEDS_ON_MACHINES: Range<u64> = 40_000_000..50_000_000;
 /// From this seed on, every function asks to be run again when its host is lost.
 pub const FIRST_SEED_WITH_SECOND_RUNS: u64 = 1_000_000_000;
 /// From this seed on, owners are also too slow for their load, and callers' windows are small.
@@ -110,6 +112,7 @@ fn populate(seed: u64, traced: bool) -> World {
         workers: luck.pick(&[2, 3, 3, 4, 5, 7]),
         hosts_per_worker: luck.pick(&[1, partitions, 2]).max(partitions.div_ceil(2)),
         zones: 0,
+        machines: if seed % SEEDS_ON_MACHINES.end >= SEEDS_ON_MACHINES.start { 2 + (seed % 3) as u16 } else { 1 },
         seats: luck.pick(&[3, 8, 16]),
         callers: luck.pick(&[1, 2, 3]),
         keep_alive: Duration::from_secs(luck.pick(&[1, 600])),
@@ -202,6 +205,13 @@ mod tests {
     fn no_seed_with_stops_breaks_a_promise() {
         sweep(SEEDS_WITH_STOPS.start..SEEDS_WITH_STOPS.start + 100)
             .unwrap_or_else(|failure| panic!("{failure}"));
+    }
+
+    #[test]
+    fn no_seed_on_several_machines_breaks_a_promise() {
+        for first in [0, FIRST_SEED_WITH_SLOW_OWNERS].map(|kind| kind + SEEDS_ON_MACHINES.start) {
+            sweep(first..first + 30).unwrap_or_else(|failure| panic!("{failure}"));
+        }
     }
 
     #[test]

@@ -153,5 +153,42 @@ fn a_shorter_freeze_costs_no_run() {
 
 #[test]
 fn an_owner_that_is_frozen_with_its_clock_serves_no_old_version() {
-    super::known_issues::thaw_after_a_deploy(&[FIRST]);
+    super::known_issues::thaw_after_a_deploy(1, C, &[FIRST]);
+}
+
+#[test]
+fn nor_does_one_that_is_frozen_together_with_the_rest_of_its_machine() {
+    super::known_issues::thaw_after_a_deploy(3, A, &[FIRST, CALLER, A]);
+}
+
+/// No link closes, and the one worker that still follows the owner has heartbeats waiting for it.
+#[test]
+fn nor_does_one_whose_freeze_was_short() {
+    let mut world = World::selling(Setup { machines: 3, ..workers(3) }, 3, 3);
+    world.separate(&[FIRST, CALLER, C], &[Node::Etcd, SECOND, THIRD, A, B], FOR_GOOD);
+    world.inflict(Fault::Freeze(FIRST, ms(1200)));
+    world.deploy();
+    world.wait(ms(2800));
+    assert!(world.is_acknowledged());
+
+    _ = world.try_to_buy();
+}
+
+#[test]
+fn a_witness_costs_one_round_trip_and_a_silent_one_fails_nobody() {
+    for (count, machines) in [(3, 3), (3, 2), (1, 2)] {
+        let mut world = World::selling(Setup { machines, ..workers(count) }, 100, 1);
+        world.inflict(Fault::Pause(Node::Etcd, FOR_GOOD));
+        assert_eq!(world.try_to_buy(), Ok(Success));
+        let began = world.now;
+        assert_eq!(world.try_to_buy(), Ok(Success));
+        assert!(world.now - began < ms(5), "it took {:?}", world.now - began);
+
+        for silent in world.setup.worker_nodes().filter(|_| count > 1) {
+            world.inflict(Fault::Pause(silent, ms(900)));
+            world.wait(ms(10));
+            assert_eq!(world.try_to_buy(), Ok(Success));
+            world.wait(secs(2));
+        }
+    }
 }

@@ -15,10 +15,11 @@ fn a_machine_that_is_frozen_with_its_clock_takes_no_function_over_its_limit() {
     world.wait(secs(2));
 }
 
-/// The owner, these nodes and one worker are parted from the rest, which take over and acknowledge a new version.
-pub fn thaw_after_a_deploy(frozen: &[Node]) {
-    let mut world = World::selling(workers(3), 3, 3);
-    world.separate(&[FIRST, CALLER, C], &[Node::Etcd, SECOND, THIRD, A, B], FOR_GOOD);
+/// The owner, a front-end and this worker are parted from the rest, which take over and acknowledge a new version.
+pub fn thaw_after_a_deploy(machines: u16, worker: Node, frozen: &[Node]) {
+    let mut world = World::selling(Setup { machines, ..workers(3) }, 3, 3);
+    let others = [Node::Etcd, SECOND, THIRD, A, B, C].into_iter().filter(|&it| it != worker);
+    world.separate(&[FIRST, CALLER, worker], &others.collect::<Vec<_>>(), FOR_GOOD);
     frozen.iter().for_each(|&node| world.inflict(Fault::Freeze(node, secs(5))));
     world.deploy();
     world.wait(ms(5500));
@@ -29,8 +30,8 @@ pub fn thaw_after_a_deploy(frozen: &[Node]) {
 
 #[test]
 #[should_panic = "NothingStale"]
-fn an_owner_that_is_frozen_together_with_a_front_end_and_a_worker_serves_no_old_version() {
-    thaw_after_a_deploy(&[FIRST, CALLER, C]);
+fn two_machines_that_are_frozen_and_cut_off_together_serve_no_old_version() {
+    thaw_after_a_deploy(3, C, &[FIRST, CALLER, C]);
 }
 
 #[test]

@@ -17,6 +17,8 @@ pub struct Setup {
     pub hosts_per_worker: u16,
     /// The nodes of each role are dealt round this many zones, if any. etcd is in none.
     pub zones: u16,
+    /// The same for machines.
+    pub machines: u16,
     pub seats: u16,
     pub start_permits: usize,
     /// Whether deployed versions have `SnapStart`.
@@ -64,6 +66,7 @@ impl Default for Setup {
             workers: 3,
             hosts_per_worker: 1,
             zones: 0,
+            machines: 1,
             seats: 4,
             start_permits: 4,
             snap_start: false,
@@ -126,6 +129,11 @@ impl Setup {
         self.hosts().filter(|host| self.worker_of(host.id) == worker).collect()
     }
 
+    /// A node's address has its index for a port.
+    pub fn address_of(&self, node: Node) -> SocketAddr {
+        ([127, 0, 0, 1 + (node.index() % self.machines) as u8], node.index()).into()
+    }
+
     pub fn zone_of(&self, node: Node) -> Option<ZoneId> {
         Some(ZoneId(node.index().checked_rem(self.zones).filter(|_| node != Node::Etcd)?.into()))
     }
@@ -150,11 +158,6 @@ impl Node {
             Self::Etcd => 0,
             Self::Placement(index) | Self::Worker(index) | Self::Caller(index) => index,
         }
-    }
-
-    /// A worker's address has its index for a port.
-    pub fn address(self) -> SocketAddr {
-        ([127, 0, 0, 1], self.index()).into()
     }
 }
 
