@@ -18,10 +18,17 @@ def test_a_starved_owner_keeps_serving_while_etcd_is_down_and_then_hands_its_par
     favour_placement(cluster)
     [owner] = owners(cluster)
     with Load(tenant) as load, contextlib.ExitStack() as starvation:
-        with paused(cluster, cluster.nodes("etcd")):
-            starvation.enter_context(starved(cluster, cluster.node(owner)))
-            eventually(lambda: bids(cluster))
-            load.goes_on()
+
+        def bid_is_made_in_an_outage():
+            """A node bids only until it has noticed the outage. If one stall spoils its trial, that takes another outage."""
+            eventually(lambda: nodes_that_reach_etcd(cluster) == len(cluster.nodes("placement")))
+            with paused(cluster, cluster.nodes("etcd")):
+                starvation.enter_context(starved(cluster, cluster.node(owner)))
+                eventually(lambda: bids(cluster) or not nodes_that_reach_etcd(cluster))
+                load.goes_on()
+                return bids(cluster) or starvation.close()
+
+        eventually(bid_is_made_in_an_outage, within=120)
         eventually(lambda: owners(cluster) not in ([owner], [None]))
         load.goes_on()
 
@@ -64,6 +71,10 @@ def owners(cluster):
 
 def bids(cluster):
     return cluster.metric("placement", "lanternfish_hand_over_bids_total")
+
+
+def nodes_that_reach_etcd(cluster):
+    return cluster.metric("placement", "lanternfish_etcd_reachable")
 
 
 def favour_placement(cluster):

@@ -164,23 +164,33 @@ def test_a_tenants_busy_sandboxes_do_not_starve_the_building_of_its_next(own_clu
     cluster = restart_worker(own_cluster(*ONE_WORKER), "taskset", "--cpu-list", max(os.sched_getaffinity(0)))
     tenant, wrapped = cluster.new_tenant(), {"Variables": {"AWS_LAMBDA_EXEC_WRAPPER": "/usr/bin/env"}}
     tenant.deploy("busy", code=HOG, Environment=wrapped, Timeout=100)
-    tenant.deploy("next", Timeout=12)
+    mark = uuid.uuid4().hex
+    tenant.deploy("next", code=zip_of({"index.py": NEIGHBOUR, mark: ""}), Timeout=12)
 
-    with ThreadPoolExecutor(20) as pool, Hold() as hold:
+    def is_built():
+        """Init has then been given the code. What is starved from here on is the function's own."""
+        for process in Path("/proc").glob("[0-9]*"):
+            with suppress(OSError):
+                if (process / "root/var/task" / mark).exists():
+                    return True
+
+    with ThreadPoolExecutor(21) as pool, Hold() as hold:
         for count in range(20):
             pool.submit(tenant.invoke, "busy", hold.event)
             eventually(lambda count=count: hold.runs > count)
         for pid in hold.pids:
             (cgroup_of(pid, "cpu") / "cpu.shares").write_text("262144")
             Path(f"/proc/{pid}/root/tmp/spin").touch()
-        answer = tenant.http("POST", "/2015-03-31/functions/next/invocations", {})
+        answer = pool.submit(tenant.http, "POST", "/2015-03-31/functions/next/invocations", {})
+        eventually(lambda: is_built() or answer.done())
 
-    # Its runtime is then starved too. That is the function's own timeout, or a run that has expired if the worker stalled as well.
-    # One whose sandbox has not been built is refused for another reason.
-    refusals = "lanternfish_leases_refused_total"
-    expired = cluster.metric("worker", refusals + r"\S*Expired")
-    assert answer.status == 200 or (answer.status == 503 and expired)
-    assert cluster.metric("worker", refusals + r"\S*(?:NoRoom|StartFailed|CodeUnavailable)") == 0
+    assert answer.result().status == 200
+    assert (
+        cluster.metric(
+            "worker", "lanternfish_leases_refused_total" + r"\S*(?:NoRoom|StartFailed|CodeUnavailable)"
+        )
+        == 0
+    )
     assert "can't start a sandbox" not in (cluster.dir / "logs/worker-0.log").read_text()
 
 

@@ -106,7 +106,14 @@ pub struct Query<'a> {
 impl Query<'_> {
     fn with_ticket(self, ticket: Ticket) -> Acquire {
         let Self { target, pass, seed } = self;
-        Acquire { ticket, target: target.clone(), pass: pass.clone(), seed, refused_by: Vec::new() }
+        Acquire {
+            ticket,
+            target: target.clone(),
+            pass: pass.clone(),
+            seed,
+            refused_by: Vec::new(),
+            is_patient: false,
+        }
     }
 }
 
@@ -148,8 +155,15 @@ impl Owners {
             (self.last_lease_time.get() < MAX_POLLED_LEASE_TIME).then(|| self.poller.expect_message());
         let began = seed.is_multiple_of(TIMED_ONE_IN).then(Instant::now);
         let (partition, refused_by) = (call.partition(), call.refused_by().to_vec());
-        let acquire =
-            |ticket| Acquire { ticket, target: target.clone(), pass: pass.clone(), seed, refused_by };
+        let is_patient = call.is_patient(wire::now());
+        let acquire = |ticket| Acquire {
+            ticket,
+            target: target.clone(),
+            pass: pass.clone(),
+            seed,
+            refused_by,
+            is_patient,
+        };
         let request = |ticket| Request::Acquire(partition, acquire(ticket));
         let event = match self.ask(partition, request, time_left).await {
             Response::Granted(_, _, grant) => CallEvent::Granted(grant),
@@ -476,7 +490,14 @@ mod tests {
         let request = |ticket| {
             Request::Authorize(
                 PARTITION,
-                Acquire { ticket, target, pass: AuthContext::default(), seed: 0, refused_by: Vec::new() },
+                Acquire {
+                    ticket,
+                    target,
+                    pass: AuthContext::default(),
+                    seed: 0,
+                    refused_by: Vec::new(),
+                    is_patient: false,
+                },
             )
         };
         state.enqueue(PARTITION, request, Duration::MAX)

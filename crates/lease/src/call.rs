@@ -8,7 +8,7 @@ use model::{Answer, InvokeError, Outcome, PartitionId, RequestId, VersionId};
 use protocol::*;
 
 use crate::time::{EVENT_TIMEOUT_TOLERANCE, LEASE_SLACK, at_least};
-use crate::tuning::{MIN_QUEUE_TIMEOUT, PERMIT_TERM, queue_timeout};
+use crate::tuning::{MIN_QUEUE_TIMEOUT, PERMIT_TERM, STRANDED_AFTER, queue_timeout};
 use crate::{IssuedPermit, Time};
 
 /// The worker times a run out this long before the deadline, so that its word arrives first.
@@ -19,8 +19,8 @@ const LAST_MOMENT: Duration = Duration::from_millis(5);
 const MIN_BUDGET: Duration = Duration::from_millis(150);
 /// How long a worker has to accept an offer. It doubles for each that lapses, in case all are slow.
 const PING_TIMEOUT: Duration = Duration::from_millis(80);
-/// How long the owner is asked again while silent hosts fill the limit.
-const MAX_WAIT_FOR_ROOM: Duration = Duration::from_secs(1);
+/// An invoke spends at most one part in this many of its timeout waiting for a provisioned sandbox whose worker has stalled.
+const PATIENCE_PER_TIMEOUT: u32 = 10;
 /// How many workers may lack the room before the client is told.
 const MAX_SHORTFALLS: u32 = 3;
 /// How many may refuse for any such reason. One full disk fails the starts of all of a machine's workers.
@@ -250,12 +250,9 @@ impl Call {
                 self.partition = partition;
                 self.retry(now)
             }
-            CallEvent::Denied(Denial::Because(InvokeError::HostsSilent))
-                if self.may_wait(MAX_WAIT_FOR_ROOM, now) =>
+            CallEvent::Denied(Denial::Crowded | Denial::Because(InvokeError::HostsSilent))
+                if self.may_wait(queue_timeout(self.timeout), now) =>
             {
-                self.retry(now)
-            }
-            CallEvent::Denied(Denial::Crowded) if self.may_wait(queue_timeout(self.timeout), now) => {
                 self.retry(now)
             }
             CallEvent::Denied(Denial::Crowded) => Step::Finish(Err(InvokeError::OutOfCapacity)),
@@ -283,6 +280,11 @@ impl Call {
 
     pub fn refused_by(&self) -> &[SocketAddr] {
         &self.refused_by
+    }
+
+    /// See [`Acquire::is_patient`].
+    pub fn is_patient(&self, now: Time) -> bool {
+        !self.is_second_run() && now - self.arrived < STRANDED_AFTER.min(self.timeout / PATIENCE_PER_TIMEOUT)
     }
 
     /// Whether the lease in hand may be traded for one on another worker. Half of the tries are left for real refusals.

@@ -110,7 +110,14 @@ impl Placement {
         self.take_in(caller, request, true, now, out);
     }
 
-    fn take_in(&mut self, caller: CallerId, request: Request, must_queue: bool, now: Time, out: &mut Vec<Effect>) {
+    fn take_in(
+        &mut self,
+        caller: CallerId,
+        request: Request,
+        must_queue: bool,
+        now: Time,
+        out: &mut Vec<Effect>,
+    ) {
         match request.question().and_then(|(partition, _)| self.owner(partition, now, out)) {
             Some((owner, mut context)) if owner.needs_witness() => {
                 owner.await_witness(caller, request, must_queue, &mut context)
@@ -127,7 +134,14 @@ impl Placement {
         }
     }
 
-    fn serve(&mut self, caller: CallerId, request: Request, must_queue: bool, now: Time, out: &mut Vec<Effect>) {
+    fn serve(
+        &mut self,
+        caller: CallerId,
+        request: Request,
+        must_queue: bool,
+        now: Time,
+        out: &mut Vec<Effect>,
+    ) {
         match request {
             Request::Acquire(partition, acquire) if must_queue || self.has_queued() => {
                 let queued = QueuedAcquire { caller, partition, acquire, queued_at: self.awake.now };

@@ -124,6 +124,8 @@ pub const MAX_STARTS_PER_HOST: u32 = 2;
 pub const START_BACKOFF: Duration = ms(2000);
 /// How often the owner orders missing provisioned sandboxes, and looks again for a seat after finding none.
 pub const PROVISION_INTERVAL: Duration = ms(100);
+/// Provisioned sandboxes are replaced once their host has been silent, or out of callers' reach, for this long. Until then invokes wait for them.
+pub const STRANDED_AFTER: Duration = ms(1000);
 /// Provisioned sandboxes may take this share of a partition's seats.
 pub const MAX_PROVISIONED_PERCENT: u64 = 75;
 /// A sandbox is stopped after it has idled this long, if its version has more than the function's reserved concurrency.

@@ -15,8 +15,14 @@ fn a_request_that_is_read_after_the_owner_has_changed_makes_no_bid() {
     let mut catalog = Catalog::default();
     let cell = PartitionRecord { epoch: Epoch(2), ..PartitionRecord::default() };
     catalog.cells.insert(partition, Arc::new(StoredPartition { cell, ..StoredPartition::default() }));
-    let config =
-        PlacementConfig { machine: None, id: heir, bid: 1, placements: 2, partitions: 1, keep_alive: Duration::ZERO };
+    let config = PlacementConfig {
+        machine: None,
+        id: heir,
+        bid: 1,
+        placements: 2,
+        partitions: 1,
+        keep_alive: Duration::ZERO,
+    };
     let (mut placement, mut out) = (Placement::new(config, Arc::new(catalog), now), Vec::new());
 
     placement.take_over(partition, Epoch(1), heir, now, &mut out);
@@ -36,7 +42,7 @@ fn a_spare_that_was_starved_bids_only_after_a_node_that_has_a_partition_already(
     }
     let ticks_until_bid = |node, was_starved| {
         let config = PlacementConfig {
-machine: None,
+            machine: None,
             id: PlacementId(node),
             bid: 1,
             placements: 3,

@@ -74,7 +74,14 @@ impl Rig {
     fn new() -> Self {
         fastrand::seed(1);
         let (now, keep_alive) = (Time(1_000_000_000), Duration::from_secs(600));
-        let config = PlacementConfig { machine: None, id: PlacementId(0), bid: 1, placements: 1, partitions: 1, keep_alive };
+        let config = PlacementConfig {
+            machine: None,
+            id: PlacementId(0),
+            bid: 1,
+            placements: 1,
+            partitions: 1,
+            keep_alive,
+        };
         let worker = |index: u8| SchedulerConfig {
             address: ([10, 0, 0, index], 7000).into(),
             zone: None,
@@ -137,7 +144,7 @@ impl Rig {
                     (AuthContext::default(), fastrand::u32(..), CallerId(fastrand::u32(..128)));
                 let request = Request::Acquire(
                     PARTITION,
-                    Acquire { ticket: 0, target, pass, seed, refused_by: Vec::new() },
+                    Acquire { ticket: 0, target, pass, seed, refused_by: Vec::new(), is_patient: false },
                 );
                 self.step("warm grant", |it, now, out| it.request(caller, request, now, out));
             }

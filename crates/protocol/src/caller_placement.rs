@@ -73,6 +73,9 @@ pub struct Acquire {
     pub seed: u32,
     /// The workers that could not start this invoke. They are chosen last.
     pub refused_by: Vec<SocketAddr>,
+    /// It has the time to ask again, rather than be given a cold start while a provisioned sandbox's worker is stalled.
+    #[serde(default, with = "Since::<11>")]
+    pub is_patient: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -16,8 +16,6 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 const SCAN_INTERVAL: Duration = Duration::from_millis(200);
 const NEAR: Duration = Duration::from_millis(500);
-/// A deadline that is noticed this late passed while the thread was stopped.
-const STALL: Duration = Duration::from_millis(200);
 /// One burst must not pin its memory for ever.
 const MAX_KEPT_WHEN_EMPTY: usize = 1024;
 
@@ -62,12 +60,8 @@ impl Deadlines {
             }
             let expiry = async move {
                 sleep_until(deadline).await;
-                if deadline.elapsed() > STALL {
-                    // A yield ends at its next poll, which our caller may make before any socket has been read.
-                    _ = spawn_local(yield_now()).await;
-                } else {
-                    yield_now().await;
-                }
+                // A yield ends at its next poll, which our caller may make before any socket has been read.
+                _ = spawn_local(yield_now()).await;
                 None
             };
             timer.get_or_insert_with(|| Box::pin(expiry)).as_mut().poll(context)
@@ -105,4 +99,26 @@ async fn near_and_distant_deadlines_pass_on_time_and_leave_nothing_behind() {
             assert!(deadlines.distant.borrow().is_empty());
         }
     }
+}
+
+#[cfg(test)]
+#[tokio::test(flavor = "local")]
+async fn an_answer_that_arrived_during_a_brief_stall_is_taken() {
+    let (deadlines, time) = (Deadlines::start(), Duration::from_millis(10));
+    let (ours, theirs) = tokio::net::UnixDatagram::pair().unwrap();
+    theirs.writable().await.unwrap();
+    let mut answer = std::pin::pin!(spawn_local(async move { ours.recv(&mut [0]).await }));
+    yield_now().await;
+    let mut within = std::pin::pin!(deadlines.within(time, answer.as_mut()));
+    assert!(poll_fn(|context| Poll::Ready(within.as_mut().poll(context))).await.is_pending());
+    // The timer has fired, and the thread stalls before it has acted on that.
+    sleep(2 * time).await;
+    theirs.try_send(&[1]).unwrap();
+
+    let polled_twice = poll_fn(|context| match within.as_mut().poll(context) {
+        Poll::Pending => within.as_mut().poll(context),
+        ready => ready,
+    });
+
+    assert!(polled_twice.await.is_some());
 }

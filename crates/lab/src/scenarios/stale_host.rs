@@ -1,6 +1,6 @@
 //! Hosts that take 330 invokes a second each go bad, one after another, each in a different way.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use model::Role;
 
 use super::{cell, scaled};
@@ -68,7 +68,6 @@ pub async fn run(options: &Options) -> Result<Lab> {
         }
         let (invokes, (fault_us, last_lease_us)) = lab
             .drive_while(case, traffic(FAULT_AT_S + seconds), async |start| {
-                let epoch = lab.cluster.partitions().await?[0].epoch;
                 start.at(FAULT_AT_S - 1.0).await;
                 let per_s = invokes_per_s(&lab, victim, 1.0).await?;
                 lab.report(&format!("{case}_host_invokes_per_s"), per_s);
@@ -80,17 +79,17 @@ pub async fn run(options: &Options) -> Result<Lab> {
                     lab.report("slow_share_kept", share);
                 }
                 clock::sleep_until(fault.done_us + clock::micros(seconds)).await;
-                let times = (fault.asked_us, last_lease_us(&lab, victim, epoch).await?);
+                let times = (fault.asked_us, last_lease_us(&lab, victim).await?);
                 lab.heal(fault).await?;
                 Ok(times)
             })
             .await?;
         lab.cluster.until_serving().await?;
 
-        match (case, last_lease_us.map(|at_us| at_us.saturating_sub(fault_us) as f64 / 1e3)) {
-            (_, None) => lab.progress.say("  The owner has changed, so the host's last lease is not known."),
-            ("slow", Some(after_ms)) => lab.report("slow_last_lease_ms", after_ms),
-            (_, Some(after_ms)) => lab.report_case(case, "last_lease_ms", after_ms),
+        let last_lease_ms = last_lease_us.saturating_sub(fault_us) as f64 / 1e3;
+        match case {
+            "slow" => lab.report("slow_last_lease_ms", last_lease_ms),
+            _ => lab.report_case(case, "last_lease_ms", last_lease_ms),
         }
         let failed = invokes.all().filter(|entry| !entry.succeeded());
         let (unstarted, running): (Vec<&Entry>, Vec<&Entry>) =
@@ -116,12 +115,10 @@ async fn invokes_per_s(lab: &Lab, worker: &Node, seconds: f64) -> Result<f64> {
 }
 
 /// The owner says how long ago it was, so the time that its answer takes makes this a little late.
-/// A successor of the owner that had this epoch may know of no lease.
-async fn last_lease_us(lab: &Lab, worker: &Node, epoch: u64) -> Result<Option<u64>> {
-    let partition = lab.cluster.partitions().await?.swap_remove(0);
-    let live = partition.live.context("the partition has no owner")?;
+async fn last_lease_us(lab: &Lab, worker: &Node) -> Result<u64> {
+    let live = lab.cluster.partitions().await?.swap_remove(0).live.context("the partition has no owner")?;
     let its_hosts = live.hosts.iter().filter(|host| worker.hosts().contains(&host.host.0));
-    let ago = its_hosts.filter_map(|host| host.since_last_lease).min();
-    ensure!(ago.is_some() || partition.epoch != epoch, "the host never had a lease");
-    Ok(ago.map(|ago| now_us() - ago.as_micros() as u64))
+    let ago =
+        its_hosts.filter_map(|host| host.since_last_lease).min().context("the host never had a lease")?;
+    Ok(now_us() - ago.as_micros() as u64)
 }

@@ -143,6 +143,9 @@ impl Owner {
             (id, level) = (other, self.levels_for(pool, spread, other.member()).0);
         }
         let cold = is_cold(id);
+        if cold && self.has_stalled_provision(&resolved, caller, acquire, context) {
+            return Err(Setback::Denied(Denial::NotNow));
+        }
 
         let ResolvedRequest { version, claim, .. } = resolved;
         let retry_on_host_loss = resolved.function.retries_on_host_loss();

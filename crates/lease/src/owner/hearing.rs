@@ -21,7 +21,9 @@ impl Owner {
     pub fn hear(&mut self, message: FromHost, context: &mut Context) {
         let index = self.enrol(message.host, context);
         let member = &self.members[index];
-        if let HostEvent::Heartbeat(Heartbeat { stamp, .. }) | HostEvent::Report(Report { heartbeat: Heartbeat { stamp, .. }, .. }) | HostEvent::ClockShown { stamp, .. } = message.news
+        if let HostEvent::Heartbeat(Heartbeat { stamp, .. })
+        | HostEvent::Report(Report { heartbeat: Heartbeat { stamp, .. }, .. })
+        | HostEvent::ClockShown { stamp, .. } = message.news
             && member.reported == Some(message.incarnation)
             && member.clock.has_outrun_ours(stamp, context.now)
         {

@@ -2,7 +2,6 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use model::{HostId, HostOrder, ZoneId};
 use protocol::{Capacity, DemandLevels, Heartbeat, Incarnation, SeatNumber, Serial};
@@ -10,10 +9,9 @@ use protocol::{Capacity, DemandLevels, Heartbeat, Incarnation, SeatNumber, Seria
 use super::host_clock::HostClock;
 use crate::Time;
 use crate::placement::Context;
+use crate::tuning::STRANDED_AFTER;
 
 pub type MemberIndex = usize;
-
-const STRANDED_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Hash)]
 pub struct Member {

@@ -201,7 +201,9 @@ impl Owner {
 
     /// For an owner that steps down. Their callers would not ask again if this node were to own the partition next.
     pub fn dismiss_waiters(&self, context: &mut Context) {
-        for (caller, ticket) in self.recounts.waiters().chain(self.backlog.waiters()).chain(self.witnesses.waiters()) {
+        for (caller, ticket) in
+            self.recounts.waiters().chain(self.backlog.waiters()).chain(self.witnesses.waiters())
+        {
             context.out.push(Effect::Respond(caller, Response::Denied(ticket, Denial::NotNow)));
         }
     }

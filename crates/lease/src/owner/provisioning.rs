@@ -4,17 +4,18 @@
 //! may be larger than its partition, so provisioning gets only a share of the seats, divided by max-min fairness.
 
 use model::{TenantId, VersionId};
-use protocol::HostCommand;
+use protocol::{Acquire, HostCommand};
 
 use super::Owner;
 use super::accounts::Provision;
+use super::grant::ResolvedRequest;
 use super::member::MemberIndex;
 use super::prewarm::Purpose;
 use super::seats::State;
-use crate::Time;
 use crate::placement::Context;
 use crate::table::Table;
-use crate::tuning::{MAX_PROVISIONED_PERCENT, MAX_STARTS_PER_HOST, PROVISION_INTERVAL};
+use crate::tuning::{MAX_PROVISIONED_PERCENT, MAX_SEATS_EXAMINED, MAX_STARTS_PER_HOST, PROVISION_INTERVAL};
+use crate::{CallerId, Time};
 
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Provisioning {
@@ -105,6 +106,26 @@ impl Owner {
         if had_pins || !pinned.is_empty() {
             self.order(index, HostCommand::Pin(pinned), context);
         }
+    }
+
+    /// Whether an invoke that would get a cold start should ask again. It is within what is provisioned, and one of those sandboxes
+    /// is idle on a host that has only just gone quiet.
+    pub(super) fn has_stalled_provision(
+        &self,
+        ResolvedRequest { version, .. }: &ResolvedRequest,
+        caller: CallerId,
+        acquire: &Acquire,
+        context: &Context,
+    ) -> bool {
+        let is_within = |provision| self.seats.stock(version.id).running < self.to_keep(provision);
+        let is_trusted = self.trusted_hosts(caller, context);
+        let is_stalled = |index: MemberIndex| {
+            let member = &self.members[index];
+            member.in_step && !member.is_stranded(context) && (member.silent || !is_trusted(index))
+        };
+        acquire.is_patient
+            && self.accounts.provisions.get(&version.id).is_some_and(is_within)
+            && self.seats.idle(version.id).take(MAX_SEATS_EXAMINED).any(|seat| is_stalled(seat.member()))
     }
 
     /// True if giving up one of this version's sandboxes would leave fewer than are provisioned.

@@ -82,10 +82,11 @@ impl Owner {
     /// A host that follows us has seen this stamp of ours, and its clock has then been compared with ours.
     pub(super) fn note_echo(&mut self, index: MemberIndex, echo: Time) -> bool {
         let member = &self.members[index];
-        let is_elsewhere = self.witnesses.machine.zip(member.worker).is_some_and(|(ours, it)| it.ip() != ours);
+        let is_elsewhere =
+            self.witnesses.machine.zip(member.worker).is_some_and(|(ours, it)| it.ip() != ours);
         // A clock that was first read after the pause shows nothing of it.
-        let is_witness =
-            is_elsewhere && member.clock.first_read().is_some_and(|at| Some(at) <= self.leader_lease.proven());
+        let is_witness = is_elsewhere
+            && member.clock.first_read().is_some_and(|at| Some(at) <= self.leader_lease.proven());
         if is_witness {
             self.witnesses.witnessed = self.witnesses.witnessed.max(Some(echo));
         }

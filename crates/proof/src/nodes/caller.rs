@@ -393,10 +393,18 @@ impl World {
     }
 
     fn ask(&mut self, node: Node, call: CallId) {
+        let now = self.clock(node);
         let OpenCall { name, ticket, ref pass, ref protocol, .. } = *self.open_call(node, call);
         let partition = protocol.partition();
-        let refused_by = protocol.refused_by().to_vec();
-        let acquire = Acquire { ticket, target: name.target(), pass: pass.clone(), seed: call.0, refused_by };
+        let (refused_by, is_patient) = (protocol.refused_by().to_vec(), protocol.is_patient(now));
+        let acquire = Acquire {
+            ticket,
+            target: name.target(),
+            pass: pass.clone(),
+            seed: call.0,
+            refused_by,
+            is_patient,
+        };
         let asked = self.tell_owner(node, partition, Request::Acquire(partition, acquire));
         self.open_call(node, call).waits_for = Wait::Owner(asked);
     }

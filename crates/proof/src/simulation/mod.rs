@@ -112,7 +112,11 @@ fn populate(seed: u64, traced: bool) -> World {
         workers: luck.pick(&[2, 3, 3, 4, 5, 7]),
         hosts_per_worker: luck.pick(&[1, partitions, 2]).max(partitions.div_ceil(2)),
         zones: 0,
-        machines: if seed % SEEDS_ON_MACHINES.end >= SEEDS_ON_MACHINES.start { 2 + (seed % 3) as u16 } else { 1 },
+        machines: if seed % SEEDS_ON_MACHINES.end >= SEEDS_ON_MACHINES.start {
+            2 + (seed % 3) as u16
+        } else {
+            1
+        },
         seats: luck.pick(&[3, 8, 16]),
         callers: luck.pick(&[1, 2, 3]),
         keep_alive: Duration::from_secs(luck.pick(&[1, 600])),

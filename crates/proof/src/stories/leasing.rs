@@ -171,9 +171,12 @@ fn a_stopped_worker_keeps_a_slot_until_the_kernel_must_have_killed_the_run() {
     world.inflict(Fault::Pause(worker, FOR_GOOD));
     world.wait(secs(10));
 
-    let tries = (0..20).take_while(|_| world.try_to_buy() == Err(HostsSilent)).count();
+    let began = world.now;
+    let answer = (0..20).map(|_| world.try_to_buy()).find(|answer| *answer != Err(HostsSilent));
 
-    assert!((5..20).contains(&tries), "the slot was free after {tries} tries");
+    assert_eq!(answer, Some(Ok(Success)));
+    let waited = world.now - began;
+    assert!((secs(6)..secs(20)).contains(&waited), "the slot was free after {waited:?}");
 }
 
 #[test]

@@ -99,6 +99,47 @@ fn provisioned_sandboxes_leave_a_worker_that_is_stopping_or_out_of_reach() {
 }
 
 #[test]
+fn a_burst_waits_for_provisioned_sandboxes_whose_worker_stalls() {
+    for (stall, stalled_for) in [(ms(150), ms(10)), (ms(300), ms(10)), (ms(500), ms(200))] {
+        let mut world = World::selling(Setup { init_time: secs(3), ..roomy(3) }, 40, 30);
+        world.change(Change::Provision(CHECKOUT, 9));
+        world.wait(secs(10));
+
+        world.inflict(Fault::Pause(A, stall));
+
+        world.wait(stalled_for);
+        world.assert_warm(9);
+    }
+}
+
+#[test]
+fn but_not_for_long() {
+    for timeout_s in [1, 30] {
+        let mut world = World::selling(roomy(3), 40, timeout_s);
+        world.change(Change::Provision(CHECKOUT, 9));
+        world.wait(secs(10));
+        world.inflict(Fault::PowerOff(A, FOR_GOOD));
+        world.wait(ms(10));
+
+        let calls: Vec<_> = (0..9).map(|_| world.buy(ms(700))).collect();
+
+        world.wait(ms(1200));
+        assert!(calls.iter().all(|&call| world.judge.call(call).host().is_some()));
+        assert!(calls.into_iter().all(|call| world.outcome(call) == Ok(Success)));
+    }
+}
+
+#[test]
+fn the_excess_gets_429_though_a_worker_stalls_for_seconds() {
+    let mut world = World::selling(roomy(3), 1, 30);
+    let busy = world.occupy();
+
+    world.inflict(Fault::Pause(busy, ms(2500)));
+
+    assert_eq!(world.try_to_buy(), Err(FunctionAtLimit));
+}
+
+#[test]
 fn provisioned_sandboxes_follow_their_function_into_a_small_reservation() {
     let mut world = World::selling(roomy(20), 100, 3);
     world.change(Change::Provision(CHECKOUT, 3));

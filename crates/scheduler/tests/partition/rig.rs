@@ -43,7 +43,8 @@ impl Rig {
     pub fn new(workers: usize, hosts: u32, seats_per_host: u16, keep_alive: Duration) -> Self {
         let (now, catalog) = (Duration::from_secs(1000).into(), Catalog::default());
         let hosts: Vec<_> = (0..hosts).map(HostId).collect();
-        let config = PlacementConfig { machine: None, id: NODE, bid: 1, placements: 1, partitions: 1, keep_alive };
+        let config =
+            PlacementConfig { machine: None, id: NODE, bid: 1, placements: 1, partitions: 1, keep_alive };
         let placement = Placement::new(config, Arc::new(catalog.clone()), now);
         let config = |worker: usize| SchedulerConfig {
             address: ([127, 0, 0, 1], 1 + worker as u16).into(),
@@ -184,7 +185,14 @@ impl Rig {
         let target = Target { tenant: self.tenants[&version], function: name(version), qualifier };
         self.request(Request::Acquire(
             PARTITION,
-            Acquire { ticket: 0, target, pass: AuthContext::default(), seed, refused_by: Vec::new() },
+            Acquire {
+                ticket: 0,
+                target,
+                pass: AuthContext::default(),
+                seed,
+                refused_by: Vec::new(),
+                is_patient: false,
+            },
         ));
         self.answer.take().expect("an acquire is answered at once")
     }

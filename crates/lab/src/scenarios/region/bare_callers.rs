@@ -84,7 +84,7 @@ impl Region {
             };
             let pass = AuthContext { key: Some(key), ..AuthContext::default() };
             let run_s = if let Pace::Open { .. } = pace { call.run_s } else { Spread::fixed(0.002) };
-            (Acquire { ticket: 0, target, pass, seed: 0, refused_by: Vec::new() }, run_s)
+            (Acquire { ticket: 0, target, pass, seed: 0, refused_by: Vec::new(), is_patient: false }, run_s)
         });
         let popularity = WeightedAliasIndex::new(self.traffic.iter().map(|call| call.weight).collect())?;
         let threads = callers.div_ceil(CALLERS_PER_THREAD);
