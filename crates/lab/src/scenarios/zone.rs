@@ -38,10 +38,14 @@ const END_S: f64 = RETURN_S + 6.0;
 
 type Case = (&'static str, fn(Vec<String>, Vec<String>) -> Vec<Fault>);
 
-const CASES: [Case; 3] = [
+const CASES: [Case; 4] = [
     ("killed", |zone, _| zone.into_iter().map(Fault::Kill).collect()),
     ("cut_off", |zone, others| vec![Fault::cut(&zone, &others)]),
     ("paused", |zone, _| zone.into_iter().map(Fault::Pause).collect()),
+    // Nobody sees its connections close.
+    ("powered_off", |zone, others| {
+        [Fault::cut(&zone, &others)].into_iter().chain(zone.into_iter().map(Fault::Kill)).collect()
+    }),
 ];
 
 pub async fn run(options: &Options) -> Result<Lab> {
@@ -120,7 +124,10 @@ async fn lose_zone(
             let leases = live.hosts.iter().map(|host| f64::from(host.running)).sum();
             lab.report_worst(case, "live_leases", leases, f64::min);
             start.at(FAULT_S).await;
-            let faults = lab.inject_all(faults).await?;
+            let (cuts, rest): (Vec<_>, Vec<_>) =
+                faults.into_iter().partition(|it| matches!(it, Fault::Cut(_)));
+            let mut faults = lab.inject_all(cuts).await?;
+            faults.extend(lab.inject_all(rest).await?);
             let moment = moment(&faults);
             start.at(RETURN_S).await;
             lab.heal_all(faults).await?;
