@@ -1,6 +1,6 @@
 # An owner that is frozen with its clock can answer from old configuration
 
-Fixed once the owner hears from any host that was not frozen with it. Open until then.
+Fixed for the pause of one machine. Open if two are paused together, and wake cut off from the rest.
 
 **Showed:** In the simulator. An owner's machine is frozen for 5 s, and its successor acknowledges a new version. After the thaw an invoke runs the
 old one. That needs a front-end and a worker that have not heard of the successor either, and lasts until one of the three does, for at most 2 s.
@@ -8,7 +8,7 @@ A stale refusal, or an event that is accepted with a revoked key, needs only the
 
 **Cause:** An owner's proof lasts for 2 s by its own clock (rule 5).
 
-**Tried:** Three fixes were built.
+**Tried:** Three fixes were built first.
 
 1. *A front-end that has just linked is answered only on newer proof.* A long freeze closes the owner's links, so this passes the first test.
    It fails the second, where the front-end is frozen too. That is the likely case: one on the owner's machine has
@@ -28,9 +28,20 @@ A stale refusal, or an event that is accepted with a revoked key, needs only the
 **Fix:** Hosts' clocks show the freeze. Each heartbeat gives a time on the owner's clock at which the host's showed at most so much. If the next shows more than the owner's own
 time since allows, the owner discards its proof and its readings of all clocks. That can't happen while clocks run, so it costs no invoke.
 
-The rest is a choice between promises: the third attempt keeps P21, and breaks P19 and P48 in commoner faults. No fix keeps all three. What is frozen together can't tell the freeze from a brief silence of etcd and half the roster. To be
-right after the first it must wait out the second. Today it rides out 2 s of that.
+That left the time until the next such heartbeat. **So each request now waits for a *witness*:** one host on another machine, which shows its clock after the request has arrived. The attempts above
+had all asked for new *proof*, which takes a majority or etcd. To notice a freeze takes only one clock that went on. In their test, with etcd down and one of two workers paused, the other worker is enough, unless it shares the owner's machine.
+Most hosts are then silent, and nobody can tell that from a thaw, so the invoke waits. New proof serves as well as a witness, so no invoke waits for long while etcd or most hosts answer.
 
-**Test:** `an_owner_that_is_frozen_with_its_clock_serves_no_old_version` in `crates/proof/src/stories/fencing.rs`.
-`an_owner_that_is_frozen_together_with_a_front_end_and_a_worker_serves_no_old_version`, in `known_issues.rs`, is expected to fail. `a_front_end_that_links_while_etcd_and_half_the_roster_are_silent_is_served`,
-in `succeeding.rs`, passes, and fails with the first attempt.
+Thinking this through showed a hole in the first fix. A freeze of 0.4 s is enough for a successor, and closes no link. The heartbeats that had queued up were then each compared with the one before, and so hid it. The owner now keeps its tightest reading.
+
+A cheaper form was thought through: only a front-end on the owner's machine needs a witness, since any other could send its own clock. That takes a second way of reading clocks, and still a witness for each new link.
+
+**Cost:** In a cluster of several machines every lease takes one or two more round trips, from the owner to its nearest worker on another machine. One question covers all requests that have arrived. If that worker stalls, leases wait 10 ms.
+This was not timed on real machines. A cluster on one machine asks no witness, and neither does one whose upgrade from 0.3.0 is unfinished.
+
+**The rest.** A machine is known by its address. If the witness was frozen too, as when one hypervisor pauses both or containers on one machine have addresses of their own, it shows nothing. Both must also wake cut off from etcd and every other host.
+Whatever set of nodes an owner asks, that set can be frozen with it, unless it is etcd or a majority. That is the third attempt, which costs each lease of a full partition a round to 150 hosts or to etcd.
+A control node's question about a revoked key, and a worker's about private networks, wait for no witness.
+
+**Test:** `an_owner_that_is_frozen_with_its_clock_serves_no_old_version` and the three stories after it, in `crates/proof/src/stories/fencing.rs`; `no_seed_on_several_machines_breaks_a_promise`; three clauses in `sabotage`.
+`two_machines_that_are_frozen_and_cut_off_together_serve_no_old_version`, in `known_issues.rs`, is expected to fail. No real clock was frozen, but the lab's faults run with witnesses, since its nodes have addresses of their own.

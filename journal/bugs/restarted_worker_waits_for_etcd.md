@@ -23,7 +23,7 @@ successor believes that, and only a write to etcd takes it back.
 2. *The same, but* such a worker does not count towards the old owner's majority, and a successor goes on charging each host until that has answered
    again after the successor was established. No story, seed or scope then broke a limit, and one of three workers served again after it was killed. One that was stopped
    in the ordinary way did not, nor one of two. The price is paid in every takeover: a second round before any slot is free, and a host that is lost
-   between the two rounds holds its allowances for up to 15 minutes. Two stories got 503 where they expect a run or a 429. It was not kept, since takeovers are far more
+   between the two rounds holds its allowances for up to 15 minutes (now 24 s). Two stories got 503 where they expect a run or a 429. It was not kept, since takeovers are far more
    common than a crash during an outage of etcd.
 
 Two more were only thought through. The other placement nodes could say that they have seen no higher epoch, but the owner does not know all of them while

@@ -70,29 +70,3 @@ fn the_slot_of_a_vanished_host_is_free_within_seconds() {
     world.wait(secs(5));
     assert_eq!(world.try_to_buy(), Ok(Success));
 }
-
-/// A tenth of the lab's sale, on a worker that makes so many sandboxes a second. Returns the percentage of buyers who failed.
-fn sale(starts_per_s: u32) -> usize {
-    const PEAK: u32 = 200;
-    let setup = Setup { seats: 528, start_permits: 2, init_time: secs(2) / starts_per_s, ..workers(1) };
-    let mut world = World::selling(setup, 2 * PEAK + 10, 30);
-    let (opening, mut calls) = (world.now, Vec::new());
-    for buyer in 0..15 * PEAK {
-        let seconds = f64::from(buyer) / f64::from(PEAK);
-        let due = if seconds < 5.0 { (20.0 * seconds).sqrt() } else { 5.0 + seconds };
-        world.wait(opening + Duration::from_secs_f64(due) - world.now);
-        calls.push(world.invoke_at(CALLER, CHECKOUT, secs(1)));
-    }
-    let failed = calls.iter().filter(|&&call| world.outcome(call) != Ok(Success)).count();
-    (100 * failed).div_ceil(calls.len())
-}
-
-#[test]
-#[should_panic = "% of buyers failed"]
-fn a_sale_that_needs_sandboxes_twice_as_fast_as_they_are_made_fails_nobody() {
-    assert_eq!(sale(17), 0);
-
-    let failed = sale(11);
-
-    assert!(failed == 0, "{failed}% of buyers failed");
-}

@@ -33,6 +33,8 @@ mod restarts;
 #[cfg(test)]
 mod routine;
 #[cfg(test)]
+mod sales;
+#[cfg(test)]
 mod second_runs;
 #[cfg(test)]
 mod succeeding;
