@@ -6,8 +6,9 @@
 
 **Cause:** An interrupted `up` stops its nodes. A member has then used its permit to start empty, and has no log yet.
 
-**Fix:** None yet, and none was tried. Keeping the permit until the member has a log should do.
+**Fix:** The permit counts until the member's log has an entry, and the gate wipes what the first start left before that. The companion removes the permit once its member answers, and so does any other way through the gate.
+That is as safe as before, since an old copy of a disk could always bring a permit back: it counts only while no peer has had a write.
 
-**Test:** None.
+**Test:** `a_new_cluster_starts_after_a_first_start_that_left_no_log`, in the engines' tests.
 
 **Cost:** None.

@@ -1,7 +1,7 @@
 //! The mirror and the writes, against three real etcd members. `make build` provides the program.
 
+use std::ffi::OsString;
 use std::net::{SocketAddr, TcpListener};
-use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -34,6 +34,29 @@ async fn a_mirror_holds_what_was_committed_and_a_stale_change_loses() {
 
     let namesake = Tenant { id: TenantId(2), ..empty.tenant };
     assert_eq!(etcd.commit(Change::new_tenant(&namesake)).await.unwrap(), None);
+}
+
+#[tokio::test]
+async fn a_new_cluster_starts_after_a_first_start_that_left_no_log() {
+    let (_cluster, etcd, _) = Cluster::start_after(async |members| {
+        // Each gets past its gate, and is stopped before etcd starts.
+        for member in members {
+            let keep_returning = async |other| loop {
+                pass_gate(other).await;
+            };
+            let others = members.iter().filter(|other| other.node.name != member.node.name);
+            tokio::select! {
+                _ = pass_gate(member) => {}
+                _ = futures::future::join_all(others.map(keep_returning)) => {}
+            }
+        }
+        let database = members[1].data_dir.join("member/snap/db");
+        std::fs::create_dir_all(database.parent().unwrap()).unwrap();
+        std::fs::write(database, [0; 4096]).unwrap();
+    })
+    .await;
+
+    new_tenant(&etcd, 1).await;
 }
 
 #[tokio::test]
@@ -321,6 +344,13 @@ fn with_functions(account: &Account, names: &[&str]) -> Account {
     Account { functions: names.iter().map(function).collect(), ..account.clone() }
 }
 
+const PROGRAM: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/release/etcd");
+
+async fn pass_gate(member: &NodeConfig) -> Vec<OsString> {
+    let passed = tokio::time::timeout(Duration::from_secs(60), gate::wait(member, PROGRAM.as_ref())).await;
+    passed.expect("it stayed at its gate").unwrap()
+}
+
 struct Cluster {
     config: NodeConfig,
     members: Vec<Child>,
@@ -329,6 +359,11 @@ struct Cluster {
 
 impl Cluster {
     async fn start() -> (Self, Etcd, Mirror) {
+        Self::start_after(async |_| ()).await
+    }
+
+    /// `before` gets the members once they have their permits.
+    async fn start_after(before: impl AsyncFnOnce(&[NodeConfig])) -> (Self, Etcd, Mirror) {
         let folder = tempfile::tempdir().unwrap();
         catalog::create_seal_key(folder.path()).unwrap();
         let nodes: Vec<_> = (0..3).map(node).collect();
@@ -341,21 +376,21 @@ impl Cluster {
             settings: Settings::default(),
         };
         authority.issue(&Node { role: Role::Control, ..config.node.clone() }, folder.path()).unwrap();
-        let program = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("../../target/release/etcd");
-        let start = async |node: &Node| {
+        let configure = |node: &Node| {
             let (data_dir, credentials_dir) =
                 (folder.path().join(&node.name), folder.path().join(&node.name));
             authority.issue(node, &credentials_dir).unwrap();
             gate::Permit::Bootstrap.grant(&data_dir).unwrap();
-            let member = NodeConfig { node: node.clone(), data_dir, credentials_dir, ..config.clone() };
-            let mut command = Command::new(&program);
-            command
-                .args(gate::wait(&member, &program).await.unwrap())
-                .arg("--unsafe-no-fsync")
-                .stderr(Stdio::null());
+            NodeConfig { node: node.clone(), data_dir, credentials_dir, ..config.clone() }
+        };
+        let members: Vec<_> = config.topology.nodes.iter().map(configure).collect();
+        before(&members).await;
+        let start = async |member| {
+            let mut command = Command::new(PROGRAM);
+            command.args(pass_gate(member).await).arg("--unsafe-no-fsync").stderr(Stdio::null());
             command.spawn().expect("target/release/etcd is missing; run `make build`")
         };
-        let members = futures::future::join_all(config.topology.nodes.iter().map(start)).await;
+        let members = futures::future::join_all(members.iter().map(start)).await;
         let cluster = Self { config, members, _folder: folder };
         let mirror = tokio::time::timeout(Duration::from_secs(60), Mirror::start(&cluster.config)).await;
         let etcd = Etcd::connect(&cluster.config).await.unwrap();

@@ -19,7 +19,7 @@ use super::wal::{self, Position, Vote};
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Disk {
     Empty,
-    /// Empty, with [`super::Permit::Bootstrap`].
+    /// Without entries, and with [`super::Permit::Bootstrap`].
     New,
     Damaged(String),
     /// It may still be old.
@@ -138,9 +138,12 @@ pub fn record_join(data_dir: &Path, id: u64, members: &str) -> io::Result<()> {
 pub fn unfinished_join(data_dir: &Path) -> Option<String> {
     let (id, members): (u64, String) =
         serde_json::from_slice(&fs::read(data_dir.join(JOIN_FILE)).ok()?).ok()?;
-    let has_no_log = !member_dir(data_dir).join("wal").exists()
-        || log(data_dir).is_ok_and(|log| log.member != id || log.end.index == 0);
-    has_no_log.then_some(members)
+    (has_no_entries(data_dir) || log(data_dir).is_ok_and(|log| log.member != id)).then_some(members)
+}
+
+/// etcd makes its database, then its log's folder, and then the first entry.
+pub fn has_no_entries(data_dir: &Path) -> bool {
+    !member_dir(data_dir).join("wal").exists() || log(data_dir).is_ok_and(|log| log.end.index == 0)
 }
 
 pub fn forget_join(data_dir: &Path) -> io::Result<()> {

@@ -64,7 +64,10 @@ pub async fn wait(config: &NodeConfig, etcd: &Path) -> Result<Vec<OsString>> {
     let launch = gate.open(listener).await?;
     // Also one that was not needed, which would otherwise wait for a start that it was never meant for.
     for permit in Permit::ALL {
-        disk::remove(&config.data_dir, permit.file_name())?;
+        // This start may end before the member has a log. Its companion spends that permit.
+        if !matches!((permit, &launch), (Permit::Bootstrap, Launch::NewCluster)) {
+            permit.spend(&config.data_dir)?;
+        }
     }
     disk::remove(&disk::member_dir(&config.data_dir), permit::FAILED_TRIAL_FILE)?;
     Ok(launch.arguments(config))
@@ -121,7 +124,10 @@ impl<'a> Gate<'a> {
                     tracing::info!("starting from this disk, which is ahead of {}'s", behind[0].name);
                     return Ok(Launch::OwnDisk);
                 }
-                () = self.until_all_are_new(), if matches!(self.disk, Disk::New) => return Ok(Launch::NewCluster),
+                () = self.until_all_are_new(), if matches!(self.disk, Disk::New) => {
+                    disk::wipe(data_dir)?;
+                    return Ok(Launch::NewCluster);
+                }
                 members = self.until_join_may_resume(), if self.peers().count() == 2 => {
                     tracing::info!("going on with the join that was cut short");
                     disk::wipe(data_dir)?;

@@ -3,7 +3,7 @@
 
 use std::path::Path;
 use std::time::Duration;
-use std::{fs, thread};
+use std::{fs, io, thread};
 
 use anyhow::{Result, bail, ensure};
 use wire::unix_ms;
@@ -20,7 +20,8 @@ pub(super) const FAILED_TRIAL_FILE: &str = "FAILED-TRIAL";
 
 #[derive(Clone, Copy)]
 pub enum Permit {
-    /// The cluster is new, so an empty disk is not a lost one. It counts only if both other members are new as well.
+    /// The cluster is new, so an empty disk is not a lost one. It counts only if both other members are new as well,
+    /// and until this member's log has an entry.
     Bootstrap,
     /// Start without comparing disks, unless the other two commit. If this disk is old, changes that were acknowledged
     /// may be lost. It counts only for the log as it was when it was given.
@@ -59,7 +60,7 @@ impl Permit {
     pub(super) fn is_for(self, disk: &Disk, data_dir: &Path) -> bool {
         let Ok(permit) = fs::read(data_dir.join(self.file_name())) else { return false };
         match self {
-            Self::Bootstrap => matches!(disk, Disk::Empty),
+            Self::Bootstrap => disk::has_no_entries(data_dir),
             Self::TrustDisk | Self::TrustPeer => serde_json::from_slice::<(Option<Position>, u64)>(&permit)
                 .is_ok_and(|(end, granted)| {
                     end == disk.position() && unix_ms().abs_diff(granted) < TRUST_LIFE_MS
@@ -67,7 +68,11 @@ impl Permit {
         }
     }
 
-    pub(super) fn file_name(self) -> &'static str {
+    pub(super) fn spend(self, data_dir: &Path) -> io::Result<()> {
+        disk::remove(data_dir, self.file_name())
+    }
+
+    fn file_name(self) -> &'static str {
         match self {
             Self::Bootstrap => "BOOTSTRAP",
             Self::TrustDisk => "TRUST-DISK",

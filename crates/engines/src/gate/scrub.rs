@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::audit::{self, State};
 use super::disk;
+use super::permit::Permit;
 use super::rejoin::{Others, Verdict};
 
 /// How often the members' revisions are compared.
@@ -35,6 +36,7 @@ pub async fn until_repair_is_due(config: &NodeConfig) -> Result<()> {
             continue;
         }
         _ = disk::forget_join(&config.data_dir);
+        _ = Permit::Bootstrap.spend(&config.data_dir);
         if is_sound {
             send_heartbeat(&me).await;
         }
