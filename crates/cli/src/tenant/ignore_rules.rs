@@ -24,11 +24,13 @@ pub struct Rules {
     /// Those of our own syntax in the repository's folders above the project.
     inherited: Vec<List>,
     gits: Vec<List>,
+    /// The paths that follow a `!` in `own`.
+    included: Vec<PathBuf>,
     ignores_case: bool,
     has_asked_git: bool,
 }
 
-#[derive(PartialEq)]
+#[derive(Clone, Copy, PartialEq)]
 pub enum Verdict {
     Deployed,
     LeftOut,
@@ -50,6 +52,7 @@ impl Rules {
             folder.ancestors().skip(1).take_while(|parent| parent.starts_with(top)).collect();
         let mut rules = parents.into_iter().rev().try_fold(rules, |rules, parent| rules.within(parent))?;
         rules.inherited = std::mem::take(&mut rules.own);
+        rules.included.clear();
         Ok(rules)
     }
 
@@ -59,6 +62,8 @@ impl Rules {
         let path = folder.join(IGNORE_FILE);
         if let Some(text) = read_list(&path)? {
             let patterns = text.split(['\r', '\n']).map(own_pattern).collect::<Result<Vec<_>>>();
+            let included = patterns.iter().flatten().filter_map(|pattern| pattern.strip_prefix('!'));
+            rules.included.extend(included.map(|it| composed(&folder.join(it.trim_start_matches('/')))));
             let list = patterns.and_then(|patterns| self.compile(folder, patterns, false));
             rules.own.push(list.with_context(|| format!("in {}", path.display()))?);
         }
@@ -82,6 +87,17 @@ impl Rules {
             }
             None => Verdict::Deployed,
         }
+    }
+
+    /// The pattern after the `!` that includes this path.
+    pub fn includes(&self, path: &Path, is_folder: bool) -> Option<&str> {
+        let mut matches = self.own.iter().rev().map(|list| list.matched(composed(path), is_folder));
+        matches.find_map(|found| found.inner().copied())?.original().strip_prefix('!')
+    }
+
+    pub fn includes_something_in(&self, folder: &Path) -> bool {
+        let folder = composed(folder);
+        self.included.iter().any(|path| path.parent().is_some_and(|parent| parent.starts_with(&folder)))
     }
 
     /// Adds all that git itself ignores. Our own reading of git's files is still needed where git does not look: in an

@@ -1,5 +1,6 @@
 //! What a tenant asks of a cluster, with the key in its environment.
 
+mod bundle_checks;
 mod deploy;
 mod events;
 mod history;
@@ -22,6 +23,7 @@ mod trial;
 mod triggers;
 mod typescript;
 mod url;
+mod zip;
 
 use anyhow::Result;
 use clap::Subcommand;

@@ -1,7 +1,7 @@
 //! Builds a Go or Rust project into one static program.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result};
@@ -10,12 +10,21 @@ use serde_json::Value;
 
 use super::pack::run;
 
+/// The top of the Go module whose program is in this folder.
+pub fn go_module(folder: &Path) -> Option<PathBuf> {
+    let mut entries = fs::read_dir(folder).ok()?.flatten();
+    let has_sources = entries.any(|entry| entry.path().extension().is_some_and(|it| it == "go"));
+    let folder = folder.canonicalize().ok()?;
+    let top = folder.ancestors().find(|it| it.join("go.mod").exists())?;
+    (top == folder || has_sources).then(|| top.into())
+}
+
 pub fn build_go(folder: &Path, stage: &Path, progress: &ProgressBar) -> Result<()> {
     progress.set_message("Building with go");
-    let mut module_file = None;
-    if !folder.join("go.sum").exists() && !folder.join("vendor").exists() && !is_in_go_workspace(folder)? {
+    let (top, mut module_file) = (go_module(folder).context("go.mod is gone")?, None);
+    if !top.join("go.sum").exists() && !top.join("vendor").exists() && !is_in_go_workspace(folder)? {
         let copy = stage.with_file_name("go.mod");
-        fs::copy(folder.join("go.mod"), &copy)?;
+        fs::copy(top.join("go.mod"), &copy)?;
         module_file = Some(format!("-modfile={}", copy.display()));
         run(Command::new("go").args(["mod", "tidy"]).args(&module_file).current_dir(folder))?;
     }

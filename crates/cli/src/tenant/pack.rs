@@ -1,25 +1,21 @@
 //! From a project's folder to a zip. The same sources give the same bytes, so a deploy that changes
 //! nothing publishes nothing.
 
-use std::fs::{self, File};
-use std::io::{self, Cursor};
+use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 
 use anyhow::{Context, Result, ensure};
-use ignore::WalkBuilder;
 use indicatif::ProgressBar;
-use model::{Language, PRIMING_EVENT_FILE, limits};
+use model::{Language, PRIMING_EVENT_FILE};
 use package::{Package, PackageError};
-use rayon::prelude::*;
 use serde_json::Value;
 use tempfile::TempDir;
-use zip::write::SimpleFileOptions;
-use zip::{DateTime, ZipWriter};
 
 use super::ignore_rules::IGNORE_FILE;
 use super::project::Project;
+use super::zip::zip;
 use super::{java, native, npm, python, sources, typescript};
 use crate::files;
 use crate::output::note;
@@ -32,7 +28,9 @@ pub fn pack(folder: &Path, project: &Project, progress: &ProgressBar) -> Result<
     fs::create_dir(stage)?;
     let mut packages = None;
     match project.runtime.language() {
-        Language::Provided if folder.join("go.mod").exists() => native::build_go(folder, stage, progress)?,
+        Language::Provided if native::go_module(folder).is_some() => {
+            native::build_go(folder, stage, progress)?
+        }
         Language::Provided if folder.join("Cargo.toml").exists() => {
             native::build_rust(folder, stage, progress)?
         }
@@ -110,8 +108,12 @@ fn scratch_folder(project: &Path) -> Result<TempDir> {
 }
 
 fn copy_sources(folder: &Path, project: &Project, stage: &Path, progress: &ProgressBar) -> Result<()> {
+    note_ignored_by_git(&sources::copy(folder, project, stage)?, progress);
+    Ok(())
+}
+
+pub fn note_ignored_by_git(ignored: &[PathBuf], progress: &ProgressBar) {
     const MAX_NAMED: usize = 10;
-    let ignored = sources::copy(folder, project, stage)?;
     if !ignored.is_empty() {
         let mut names: Vec<_> = ignored.iter().take(MAX_NAMED).map(|path| path.to_string_lossy()).collect();
         names.extend((ignored.len() > MAX_NAMED).then(|| "...".into()));
@@ -119,7 +121,6 @@ fn copy_sources(folder: &Path, project: &Project, stage: &Path, progress: &Progr
         progress
             .suspend(|| note!("Left out what git ignores: {names}. `!NAME` in {IGNORE_FILE} includes one."));
     }
-    Ok(())
 }
 
 fn check_priming_event(stage: &Path, project: &Project, progress: &ProgressBar) -> Result<()> {
@@ -163,36 +164,4 @@ pub fn output(command: &mut Command) -> Result<Output> {
     let complaint = if done.stderr.is_empty() { &done.stdout } else { &done.stderr };
     ensure!(done.status.success(), "{program} failed:\n{}", String::from_utf8_lossy(complaint).trim_end());
     Ok(done)
-}
-
-/// Compresses batches of files on all cores. The bytes don't depend on how many there are.
-fn zip(stage: &Path) -> Result<Vec<u8>> {
-    const BATCH_FILES: usize = 8;
-    let walk = WalkBuilder::new(stage)
-        .standard_filters(false)
-        .follow_links(true)
-        .sort_by_file_name(Ord::cmp)
-        .build();
-    let mut paths = walk.map(|entry| Ok(entry?.into_path())).collect::<Result<Vec<_>>>()?;
-    paths.retain(|path| path.is_file());
-    let bytes = paths.iter().map(|path| Ok(path.metadata()?.len())).sum::<Result<u64>>()?;
-    let (size, most) = (bytes >> 20, limits::UNZIPPED_BYTES >> 20);
-    ensure!(
-        bytes <= limits::UNZIPPED_BYTES,
-        "the code has {size} MiB and may have {most}; list what isn't needed in {IGNORE_FILE}, or use a layer"
-    );
-    let options = SimpleFileOptions::default().last_modified_time(DateTime::DEFAULT).unix_permissions(0o755);
-    let compress = |batch: &[PathBuf]| {
-        let mut zip = ZipWriter::new(Cursor::new(Vec::new()));
-        for path in batch {
-            zip.start_file(path.strip_prefix(stage)?.to_string_lossy(), options)?;
-            io::copy(&mut File::open(path)?, &mut zip)?;
-        }
-        Ok(zip.finish_into_readable()?)
-    };
-    let mut zip = ZipWriter::new(Cursor::new(Vec::new()));
-    for batch in paths.par_chunks(BATCH_FILES).map(compress).collect::<Result<Vec<_>>>()? {
-        zip.merge_archive(batch)?;
-    }
-    Ok(zip.finish()?.into_inner())
 }

@@ -17,9 +17,11 @@ const LEFT_OUT: [&str; 4] = [PROJECT_FILE, "node_modules", "__pycache__", "venv"
 /// ignores them.
 pub fn copy(folder: &Path, project: &Project, stage: &Path) -> Result<Vec<PathBuf>> {
     let folder = &folder.canonicalize()?;
-    let mut listing = Listing { unignored: [PathBuf::new()].into(), ..Listing::default() };
-    listing.add(folder, Path::new(""), &Rules::around(folder)?, &mut Vec::new())?;
-    let Listing { candidates, mut unignored } = listing;
+    let is_node = project.runtime.language() == Language::Node;
+    let mut listing = Listing { project: folder.clone(), is_node, ..Listing::default() };
+    listing.unignored.insert(PathBuf::new());
+    listing.add(Path::new(""), Verdict::Deployed, &Rules::around(folder)?)?;
+    let Listing { candidates, mut unignored, .. } = listing;
     // A custom runtime's program is usually built, and so ignored, but it is the one file that is surely meant.
     unignored.extend((project.runtime.language() == Language::Provided).then(|| "bootstrap".into()));
 
@@ -52,42 +54,63 @@ pub fn copy(folder: &Path, project: &Project, stage: &Path) -> Result<Vec<PathBu
 /// The paths are relative to the project, and each folder sorts before its contents.
 #[derive(Default)]
 struct Listing {
+    project: PathBuf,
+    is_node: bool,
     /// What would be deployed but for git.
     candidates: BTreeSet<PathBuf>,
     unignored: BTreeSet<PathBuf>,
+    /// The real places of the folders that are being listed. Links are followed, and this finds their loops.
+    above: Vec<PathBuf>,
 }
 
 impl Listing {
-    /// Adds the contents of one of the project's folders. Links are followed, and `above` finds their loops.
-    fn add(&mut self, project: &Path, folder: &Path, rules: &Rules, above: &mut Vec<PathBuf>) -> Result<()> {
-        let place = &project.join(folder);
+    /// Adds the contents of one of the project's folders, which has the verdict `outer`.
+    fn add(&mut self, folder: &Path, outer: Verdict, rules: &Rules) -> Result<()> {
+        let place = &self.project.join(folder);
         let reading = || format!("reading {}", place.display());
         let real = place.canonicalize().with_context(reading)?;
         ensure!(
-            !above.contains(&real),
+            !self.above.contains(&real),
             "{} links to a folder that holds it; list it in {IGNORE_FILE}",
             place.display()
         );
-        above.push(real);
+        self.above.push(real);
         let rules = rules.within(place)?;
         for entry in fs::read_dir(place).with_context(reading)? {
             let name = entry.with_context(reading)?.file_name();
             let (source, path) = (place.join(&name), folder.join(&name));
             let is_folder = source.is_dir();
-            let verdict = rules.judge(&source, is_folder);
-            if verdict == Verdict::LeftOut || LEFT_OUT.iter().any(|left_out| name == *left_out) {
-                continue;
+            let verdict = self.judge(&source, is_folder, outer, &rules);
+            if verdict != Verdict::LeftOut {
+                self.candidates.insert(path.clone());
             }
-            if verdict == Verdict::Deployed && self.unignored.contains(folder) {
-                self.unignored.insert(path.clone());
+            if verdict == Verdict::Deployed {
+                self.candidates.extend(path.ancestors().map(Into::into));
+                self.unignored.extend(path.ancestors().map(Into::into));
             }
-            if is_folder {
-                self.add(project, &path, &rules, above)?;
+            if is_folder && (verdict != Verdict::LeftOut || rules.includes_something_in(&source)) {
+                self.add(&path, verdict, &rules)?;
             }
-            self.candidates.insert(path);
         }
-        above.pop();
+        self.above.pop();
         Ok(())
+    }
+
+    /// A wide pattern, such as `!*.json`, includes nothing of [`LEFT_OUT`] or from a folder that is not deployed.
+    fn judge(&self, source: &Path, is_folder: bool, outer: Verdict, rules: &Rules) -> Verdict {
+        let pattern =
+            Path::new(rules.includes(source, is_folder).unwrap_or_default().trim_start_matches('/'));
+        let is_installed = self.is_node
+            && source.ends_with("node_modules")
+            && source.with_file_name("package.json").exists();
+        let is_usually_out = LEFT_OUT.iter().any(|name| source.ends_with(name) && !pattern.ends_with(name));
+        let has_its_folder = pattern.iter().count() > 1 && !pattern.starts_with("**");
+        match rules.judge(source, is_folder) {
+            _ if is_installed || is_usually_out => Verdict::LeftOut,
+            Verdict::LeftOut => Verdict::LeftOut,
+            verdict if outer == Verdict::Deployed || has_its_folder => verdict,
+            _ => outer,
+        }
     }
 }
 

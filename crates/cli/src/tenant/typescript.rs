@@ -11,6 +11,7 @@ use ignore::WalkBuilder;
 use indicatif::ProgressBar;
 use serde_json::Value;
 
+use super::bundle_checks::{self, may_have_renamed, source_of};
 use super::ignore_rules::IGNORE_FILE;
 use super::pack::output;
 use crate::files;
@@ -26,7 +27,6 @@ const COMMON_JS_NAMES: [&str; 3] = [
     "--define:__dirname=__lanternfish__dirname",
     "--define:__filename=__lanternfish__filename",
 ];
-const OWN_LOCATION: [&str; 4] = ["__dirname", "__filename", "import.meta", "require.resolve(\"."];
 
 /// A handler and the project's other sources. Packages are not bundled, because those with native code or data files
 /// would break.
@@ -45,7 +45,7 @@ pub fn compile(folder: &Path, handler: &str, stage: &Path, progress: &ProgressBa
     if let Some(compiled) = ["js", "mjs", "cjs"].into_iter().find(exists) {
         return Err(ambiguous(&file(compiled), &file(extension)));
     }
-    let is_module = extension == "mts" || (extension == "ts" && has_module_type(stage)?);
+    let is_module = extension == "mts" || (extension == "ts" && has_module_type(stage, &file(extension))?);
     let source = file(extension);
     let inputs = run_esbuild(folder, &source, is_module, stage, progress)?;
     Ok(Some(Bundle { source, is_module, inputs }))
@@ -149,6 +149,7 @@ fn run_esbuild(
     esbuild.arg(source).arg(format!("--outfile={}", bundle.display())).arg(format!("--format={format}"));
     esbuild.args(["--bundle", "--packages=external", "--platform=node", "--target=node20"]);
     esbuild.args(["--sourcemap", "--log-level=warning"]).arg(format!("--metafile={}", inputs.display()));
+    esbuild.arg("--log-override:empty-glob=error");
     esbuild.args(COMMON_JS_NAMES.iter().filter(|_| is_module));
     // In the project's own folder, where it finds the files that `tsconfig.json` extends.
     let warnings =
@@ -158,11 +159,15 @@ fn run_esbuild(
         progress.suspend(|| note!("{warnings}"));
     }
     let inputs = files::read_json::<Value>(&inputs)?["inputs"].take();
-    let handler = source.strip_prefix(".")?;
-    check_none_asks_for_its_folder(&fs::read_to_string(&bundle)?, &inputs, handler)?;
     let inputs: BTreeSet<_> =
         inputs.as_object().into_iter().flatten().map(|(path, _)| PathBuf::from(path)).collect();
+    let text = fs::read_to_string(&bundle)?;
+    bundle_checks::check(&text, &inputs, source.strip_prefix(".")?, &folder)?;
     inputs.iter().try_for_each(|input| check_input(input, &folder, stage))?;
+    // Only if it must be, since a function that is sent elsewhere as text, as Puppeteer's are, then lacks esbuild's helper.
+    if may_have_renamed(&text) {
+        output(esbuild.arg("--keep-names"))?;
+    }
     make_map_portable(&bundle.with_added_extension("map"), &folder, stage)?;
     Ok(inputs)
 }
@@ -176,47 +181,7 @@ pub fn check_none_is_compiled(stage: &Path) -> Result<()> {
 }
 
 fn check_has_no_source(script: &Path, folder: &Path) -> Result<()> {
-    let sources: &[&str] = match script.extension().and_then(|it| it.to_str()) {
-        Some("js" | "jsx") => &["ts", "tsx"],
-        Some("mjs") => &["mts"],
-        Some("cjs") => &["cts"],
-        _ => &[],
-    };
-    let source = sources.iter().map(|it| script.with_extension(it)).find(|it| folder.join(it).exists());
-    source.map_or(Ok(()), |source| Err(ambiguous(script, &source)))
-}
-
-/// In the bundle, every module has the handler's folder for its own. esbuild begins each with a comment that names it.
-fn check_none_asks_for_its_folder(bundle: &str, inputs: &Value, handler: &Path) -> Result<()> {
-    let mut module = handler;
-    for line in bundle.lines() {
-        if let Some(input) = line.strip_prefix("// ").filter(|input| inputs.get(input).is_some()) {
-            module = Path::new(input);
-        } else if let Some(name) = use_of_own_location(line) {
-            ensure!(
-                module.parent() == handler.parent(),
-                "{} uses `{name}`, which would name the handler's place once they are bundled. Build the path from \
-                 `process.env.LAMBDA_TASK_ROOT`, or to deploy your own build, list `*.ts` in {IGNORE_FILE}",
-                module.display()
-            );
-        }
-    }
-    Ok(())
-}
-
-/// That includes loading a module whose name is computed, which esbuild leaves to the function.
-fn use_of_own_location(line: &str) -> Option<&str> {
-    let is_computed = |call: &&str| {
-        line.match_indices(*call).any(|(at, _)| {
-            let is_method = line[..at].ends_with(|it: char| it == '.' || it.is_alphanumeric())
-                || line.ends_with(") {") && ["", "async", "static"].contains(&line[..at].trim());
-            !is_method && !line[at + call.len()..].starts_with('"')
-        })
-    };
-    OWN_LOCATION
-        .into_iter()
-        .find(|name| line.contains(name))
-        .or_else(|| ["require(", "import("].into_iter().find(is_computed))
+    source_of(script, folder).map_or(Ok(()), |source| Err(ambiguous(script, &source)))
 }
 
 fn check_input(input: &Path, folder: &Path, stage: &Path) -> Result<()> {
@@ -250,7 +215,9 @@ fn make_map_portable(path: &Path, folder: &Path, stage: &Path) -> Result<()> {
     Ok(fs::write(path, map.to_string())?)
 }
 
-fn has_module_type(stage: &Path) -> Result<bool> {
-    let path = stage.join("package.json");
-    Ok(path.exists() && files::read_json::<Value>(&path)?["type"] == "module")
+/// Node goes by the nearest manifest.
+fn has_module_type(stage: &Path, source: &Path) -> Result<bool> {
+    let mut manifests = source.ancestors().skip(1).map(|folder| stage.join(folder).join("package.json"));
+    let Some(path) = manifests.find(|path| path.exists()) else { return Ok(false) };
+    Ok(files::read_json::<Value>(&path)?["type"] == "module")
 }

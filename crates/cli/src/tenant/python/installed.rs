@@ -78,6 +78,26 @@ impl Installed {
         Ok(notes.iter().filter(|path| path.exists()).try_for_each(fs::remove_file)?)
     }
 
+    /// Deletes those of its files, but for its metadata, that `keeps` refuses. Their paths are relative to the stage.
+    pub fn retain_files(&self, mut keeps: impl FnMut(&Path) -> Result<bool>) -> Result<()> {
+        let (record, mut kept) = (self.metadata.join("RECORD"), String::new());
+        for line in files::read(&record)?.lines() {
+            // The last two fields are a hash and a size. A path with a comma is in quotes.
+            let path =
+                line.rsplitn(3, ',').last().unwrap_or_default().trim_matches('"').replace("\"\"", "\"");
+            let file = self.metadata.with_file_name(&path);
+            if file.starts_with(&self.metadata) || keeps(Path::new(&path))? {
+                kept += &format!("{line}\n");
+            } else {
+                fs::remove_file(&file)?;
+                let stage = self.metadata.parent();
+                let folders = file.ancestors().skip(1).take_while(|folder| Some(*folder) != stage);
+                folders.for_each(|folder| _ = fs::remove_dir(folder));
+            }
+        }
+        Ok(fs::write(&record, kept)?)
+    }
+
     pub fn supports(&self, python: &Version) -> bool {
         self.pythons.as_ref().is_none_or(|pythons| pythons.contains(python))
     }

@@ -6,6 +6,7 @@ use std::fs;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use reqwest::Url;
@@ -84,6 +85,11 @@ impl LocalCopies {
         text.replace(&*self.root.to_string_lossy(), "")
     }
 
+    /// The file's copy, if the build had one.
+    pub fn built_from(&self, original: &Path) -> PathBuf {
+        Some(self.copy_of(original)).filter(|copy| copy.exists()).unwrap_or_else(|| original.into())
+    }
+
     fn copy_of(&self, original: &Path) -> PathBuf {
         self.root.join(original.strip_prefix("/").unwrap_or(original))
     }
@@ -145,7 +151,9 @@ fn copy_sources(from: &Path, to: &Path, package: &Path) -> Result<()> {
         } else if [".git", "node_modules"].contains(&&*name) {
             link(&source, &copy)?;
         } else if kind.is_file() {
-            fs::copy(source, copy)?;
+            fs::copy(source, &copy)?;
+            // So that what the build writes can be told from what it was given.
+            fs::File::open(copy)?.set_modified(SystemTime::now() - Duration::from_hours(1))?;
         } else if kind.is_dir() && !is_output {
             copy_sources(&source, &copy, package)?;
         }

@@ -3,6 +3,7 @@
 
 mod cache;
 mod clashes;
+mod ignored_files;
 mod installed;
 mod local_copies;
 mod other_sources;
@@ -14,6 +15,7 @@ use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
+use std::time::SystemTime;
 use std::{env, fs};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -27,7 +29,7 @@ use self::local_copies::{LocalCopies, needs_copy};
 use self::other_sources::OtherSources;
 use self::pip_settings::PipSettings;
 use self::requirements::Requirements;
-use super::pack::{output, run};
+use super::pack::{note_ignored_by_git, output, run};
 use crate::output::note;
 
 /// uv's other variables would choose packages differently from pip.
@@ -114,6 +116,7 @@ fn install_once(
     }
 
     copies.make()?;
+    let began = SystemTime::now();
     let reinstall = copy_of(&install);
     install.args(arguments);
     let done = install_supported(install, pip.is_on("prefer-binary"), runtime, stage);
@@ -136,6 +139,9 @@ fn install_once(
     rebuild(sources.collect(), reinstall, &mut copies)?;
     for source in installed.iter_mut().filter_map(|package| package.source.as_mut()) {
         *source = copies.to_originals(&source.to_string_lossy()).into();
+    }
+    for package in &installed {
+        note_ignored_by_git(&ignored_files::remove(package, folder, stage, &copies, began)?, progress);
     }
     Installed::all_in(stage)?.iter().try_for_each(|package| package.forget_local_source(&copies))?;
     // uv leaves its lock behind, unless the list was empty.

@@ -1,0 +1,148 @@
+"""A project in any usual layout goes live with the files and the meaning that it has on its developer's machine, or is refused."""
+
+import pytest
+from harness import run
+from test_commands import answer_with, cli, deploy_with, folder, refusal, write  # noqa: F401
+from test_deploy import deployed
+from test_deploy_sources import SETUPTOOLS
+
+# ruff: noqa: F811
+
+FLIT = (
+    '[build-system]\nrequires = ["flit_core"]\nbuild-backend = "flit_core.buildapi"\n'
+    '[project]\nname = "{}"\nversion = "1"\ndescription = ""\n'
+)
+FILES = "sorted(str(path) for path in __import__('pathlib').Path().glob('{}') if 'pyc' not in str(path))"
+
+
+@pytest.mark.parametrize("settings, place", [(SETUPTOOLS, "."), (FLIT, "../common"), (FLIT, "libs/common")])
+def test_a_package_from_a_folder_has_no_ignored_files(cli, folder, settings, place):
+    cli("init")
+    run("git", "init", "--quiet", cwd=folder / place.removesuffix("common").removesuffix("libs/"))
+    package = {f"src/common/{name}.py": f"NAME = '{name}'" for name in ["__init__", "laptop", "keys/live"]}
+    ignored = {".gitignore": "laptop.py", ".lanternfishignore": "/src/common/keys"}
+    write(folder / place, package | ignored | {"pyproject.toml": settings.format("common")})
+    write(folder, {"requirements.txt": f"-e {place}"})
+    answer_with(folder, FILES.format("common/**/*"))
+
+    assert deployed(cli) == ["common/__init__.py"]
+
+
+def test_an_ignored_file_that_a_packages_build_writes_is_deployed(cli, folder):
+    cli("init")
+    setup = "open('src/common/built.py', 'w').write('AT = 1')\nimport setuptools\nsetuptools.setup()"
+    files = {"setup.py": setup, "src/common/built.py": "AT = 1", ".lanternfishignore": "built.py"}
+    write(folder, files | {"pyproject.toml": SETUPTOOLS.format("common"), "requirements.txt": "."})
+    answer_with(folder, FILES.format("common/*"))
+
+    assert deployed(cli) == ["common/built.py"]
+
+
+def test_a_file_can_be_included_from_a_folder_that_is_left_out(cli, folder):
+    cli("init")
+    run("git", "init", "--quiet", cwd=folder)
+    wanted = ["a/.config/prices.txt", "a/made/seats.txt", "a/node_modules/style.txt", "a/old/tax.txt"]
+    others = [
+        "a/.config/key.json",
+        "a/made/key.json",
+        "a/old/key.json",
+        "a/venv/key.json",
+        "a/plugins/.gitkeep",
+    ]
+    own = "old/\n!*.json\n!a/.config/prices.txt\n!/a/made/*.txt\n!node_modules\n!a/old/tax.txt"
+    write(folder, dict.fromkeys(wanted + others, "") | {".gitignore": "made/", ".lanternfishignore": own})
+    answer_with(folder, f"[{FILES.format('a/*/*')}, {FILES.format('a/p*')}]")
+
+    assert deployed(cli) == [wanted, ["a/plugins"]]
+
+
+def test_dependencies_in_setuptools_own_files_are_not_passed_over(tenant, cli, folder):
+    cli("init")
+    (folder / "requirements.txt").unlink(missing_ok=True)
+    write(folder, {"setup.cfg": "[options]\ninstall_requires = urllib3==1.26.20"})
+
+    assert "setup.cfg lists dependencies" in refusal(tenant, folder)
+
+
+def test_a_workspaces_member_is_one_module_at_its_own_place(cli, folder):
+    cli("init", "node")
+    handler = (
+        "import named from '@shop/prices'; import beside from './packages/prices/index.js'\n"
+        "export const handler = async () => [named === beside, named.place]"
+    )
+    member = {"package.json": {"name": "@shop/prices"}, "index.js": "module.exports = { place: __dirname }"}
+    write(folder / "packages/prices", member)
+    write(folder, {"index.mjs": handler, "package.json": {"workspaces": ["packages/*"]}})
+
+    assert deployed(cli) == [True, "/var/task/packages/prices"]
+
+
+def test_a_go_program_below_its_modules_top_is_built(tenant, folder):
+    files = {"../go.mod": "module shop\n", "main.go": 'package main\nfunc main() { println("as edited") }'}
+    write(folder, files | {"bootstrap": "#!/bin/sh\necho as built last week"})
+
+    assert "as edited" in deploy_with(tenant, folder, None, runtime="provided.al2023").stderr
+
+
+def test_two_builds_of_a_java_handler_are_refused(tenant, folder):
+    (folder / "lib").mkdir()
+    for version in 1, 2:
+        write(
+            folder, {"Refund.java": f"public class Refund {{ public int handle() {{ return {version}; }} }}"}
+        )
+        run("javac", "--release", "17", "Refund.java", cwd=folder)
+        run("jar", "cf", f"lib/shop-{version}.jar", "Refund.class", cwd=folder)
+    (folder / "Refund.class").unlink()
+
+    said = deploy_with(tenant, folder, None, runtime="java21", handler="Refund::handle").stderr
+
+    assert "lib/shop-1.jar and lib/shop-2.jar hold different builds" in said
+
+
+def deploy_typescript(tenant, folder, files):
+    write(folder / "src", files)
+    return deploy_with(tenant, folder, None, runtime="nodejs22.x", handler="src/index.handler")
+
+
+def test_typescript_keeps_its_names_and_its_folders_module_type(tenant, cli, folder):
+    handler = (
+        "import { Order } from './a'; import { Order as Other, SoldOut } from './b'\n"
+        "export const handler = async () => [Order.name, Other.name, SoldOut.of().constructor.name, import.meta.dirname]"
+    )
+    other = "export class Order {}\nexport class SoldOut { static of() { return new SoldOut() } }"
+    files = {"index.ts": handler, "a.ts": "export class Order {}", "b.ts": other}
+    deploy_typescript(tenant, folder, files | {"package.json": {"type": "module"}})
+
+    assert cli("invoke")["result"] == ["Order", "Order", "SoldOut", "/var/task/src"]
+
+
+def test_a_typescript_function_can_be_sent_as_text_and_choose_a_file_by_its_whole_name(tenant, cli, folder):
+    handler = (
+        "const sent = () => { const twice = (n: number) => 2 * n; return twice(2) }\n"
+        "export const handler = async (event: any) => [(0, eval)(`(${sent})()`), require(`./words/${event.in ?? 'en'}.json`)]"
+    )
+    deploy_typescript(tenant, folder, {"index.ts": handler, "words/en.json": ["hello"]})
+
+    assert cli("invoke")["result"] == [4, ["hello"]]
+
+
+@pytest.mark.parametrize(
+    "body, reason",
+    [
+        ("return import(`./routes/${event.route}`)", "has a computed import"),
+        ("return import(`./routes/${event.route}.js`)", "did not match any files"),
+        (
+            "return new (require('worker_threads').Worker)(__dirname + '/routes/home.js')",
+            "names routes/home.js",
+        ),
+        ("@event.injectable class Shop {}", "emitDecoratorMetadata"),
+    ],
+)
+def test_typescript_that_a_bundle_would_break_is_refused(tenant, folder, body, reason):
+    base = (
+        '{"compilerOptions": {"experimentalDecorators": true, /* NestJS */ "emitDecoratorMetadata": true,}}'
+    )
+    write(folder, {"tsconfig.json": {"extends": "./base"}, "base.json": base})
+    files = {"index.ts": f"export const handler = async (event: any) => {{ {body} }}", "routes/home.ts": ""}
+
+    assert reason in deploy_typescript(tenant, folder, files).stderr
