@@ -24,3 +24,15 @@ These are single runs of `onsale --checkout python --scale 0.02`, a fifth of the
 | `worker-dies,owner-dies` | 74 invokes got `OutcomeUnknown`, which is about the lost worker's share of the runs. None was refused |
 | `outages`, with the owner, a front-end and two of six workers paused for 12 s | No buyer. 49 invokes of other tenants, 41 of which had waited at the paused front-end |
 | `two-sales`, with `SnapStart` and 4,000 open files, at a load of up to 126 | **12% of buyers got 503,** and no bystander. By arithmetic those files give about 940 seats, for 800 buyers and the other tenants. Whether seats or CPU ran out was not traced |
+
+## Full sales on a quiet machine
+
+These are single runs of `onsale` at 29afbeca, at the default scale and length, with a limit of 20,000 open files. They did not alternate with another build. None had a violation.
+
+| Sale | Peak of runs | Buyers' p99, ms | Failed buyers or bystanders |
+|---|---|---|---|
+| `--checkout python` | 2,103 | 14 | None |
+| The same, `two-sales` | 4,345 | 137 | None |
+| The same, `alias-move` | 2,087 | 12 | None |
+| The same, `hostile` | 2,055 | 29 | None |
+| `--checkout fastify --stretch 0.2 --scale 0.05` | 958 | 93 | None |

@@ -145,4 +145,19 @@ def test_typescript_that_a_bundle_would_break_is_refused(tenant, folder, body, r
     write(folder, {"tsconfig.json": {"extends": "./base"}, "base.json": base})
     files = {"index.ts": f"export const handler = async (event: any) => {{ {body} }}", "routes/home.ts": ""}
 
-    assert reason in deploy_typescript(tenant, folder, files).stderr
+    done = deploy_typescript(tenant, folder, files)
+
+    assert done.returncode == 1 and reason in done.stderr
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/deploy_refuses_stamped_source.md")
+def test_a_generated_source_may_be_found_by_paths_from_outside_the_project(tenant, folder):
+    paths = {"compilerOptions": {"paths": {"@shop/*": [f"../{folder.name}/src/*"]}}}
+    manifest = {"scripts": {"prepare": "echo export const build = $(date +%s%N)n > src/build.ts"}}
+    outside = {"../settings/base.json": paths, "tsconfig.json": {"extends": "../settings/base.json"}}
+    write(folder, outside | {"package.json": manifest, "src/build.ts": "export const build = 0n"})
+    handler = "import { build } from '@shop/build'\nexport const handler = async () => `${build}`"
+
+    done = deploy_typescript(tenant, folder, {"index.ts": handler})
+
+    assert done.returncode == 0, done.stderr

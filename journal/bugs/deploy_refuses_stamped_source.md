@@ -14,6 +14,6 @@
 
 **Not chosen:** Bundling in the stage would silently lose a `tsconfig.json` above the project.
 
-**Test:** `test_deploy_sources.py::test_a_generated_source_may_differ_each_time` and `test_a_source_is_bundled_as_an_install_script_leaves_it`.
+**Test:** `test_deploy_sources.py::test_a_generated_source_may_differ_each_time` and `test_a_source_is_bundled_as_an_install_script_leaves_it`. `test_deploy_layouts.py::test_a_generated_source_may_be_found_by_paths_from_outside_the_project` is expected to fail.
 
 **Cost:** A second run of esbuild, for such projects only.
