@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use model::{NodeConfig, Role};
 use tokio::sync::{oneshot, watch};
+use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use wire::{Identity, Limits, Receiver, Sender, report_failure};
 
@@ -46,11 +47,12 @@ impl Reporter {
     pub fn start(config: &NodeConfig) -> Result<Self> {
         let (identity, controls) = (Identity::load(config)?, config.topology.addresses(Role::Control));
         let (path, (stop, stopping)) = (config.data_dir.join(SPOOL_FILE), oneshot::channel());
+        let counts_runs = config.node.role == Role::Worker;
         recorder::switch_on();
         std::thread::Builder::new().name("usage".into()).spawn(move || {
             let uplink = Uplink { identity, controls, current: rand::random::<u16>().into(), link: None };
             let event_loop = wire::event_loop().expect("a new thread can have an event loop");
-            event_loop.block_on(report(Outbox::open(path), uplink, stopping));
+            event_loop.block_on(report(Outbox::open(path), uplink, counts_runs, stopping));
         })?;
         Ok(Self { stop })
     }
@@ -63,7 +65,12 @@ impl Reporter {
     }
 }
 
-async fn report(outbox: Outbox, mut uplink: Uplink, stopping: oneshot::Receiver<oneshot::Sender<()>>) {
+async fn report(
+    outbox: Outbox,
+    mut uplink: Uplink,
+    counts_runs: bool,
+    stopping: oneshot::Receiver<oneshot::Sender<()>>,
+) {
     let outbox = RefCell::new(outbox);
     let send = async {
         let may_post = async {
@@ -92,6 +99,7 @@ async fn report(outbox: Outbox, mut uplink: Uplink, stopping: oneshot::Receiver<
         done = stopping => done,
         () = send => return,
         () = save => return,
+        () = keep_snapshots(&outbox), if counts_runs => return,
     };
     outbox.borrow_mut().collect();
     outbox.borrow_mut().replace_debit(None);
@@ -99,10 +107,30 @@ async fn report(outbox: Outbox, mut uplink: Uplink, stopping: oneshot::Receiver<
     _ = timeout(STOP_TIMEOUT, uplink.send_all(&outbox, || outbox.borrow().unsent.rows() > 0)).await;
     let mut outbox = outbox.into_inner();
     let is_saved = outbox.save() || spool::use_reserve(&outbox.path).is_ok() && outbox.save();
+    if is_saved {
+        _ = spool::write_snapshot(&outbox.path, None);
+    }
     if !is_saved {
         tracing::error!("the disk is full or failing, so counts of usage that were not sent are lost");
     } else if outbox.unsent.rows() > 0 {
         tracing::warn!("some counts of usage are not stored yet; start this node again to send them");
+    }
+}
+
+/// The writes have a thread of their own, so that a disk that hangs holds up no shipment.
+async fn keep_snapshots(outbox: &RefCell<Outbox>) {
+    let mut may_exist = true;
+    loop {
+        let (rows, path) = (outbox.borrow().unsent.rows(), outbox.borrow().path.clone());
+        sleep(SNAPSHOT_INTERVAL + Duration::from_micros(100 * rows as u64)).await;
+        let contents = outbox.borrow_mut().snapshot();
+        if contents.is_some() || may_exist && outbox.borrow().unsent.is_empty() {
+            may_exist = contents.is_some();
+            if let Ok(Err(error)) = spawn_blocking(move || spool::write_snapshot(&path, contents)).await {
+                report_failure("store_usage", "disk", &error);
+                sleep(REPORT_INTERVAL).await;
+            }
+        }
     }
 }
 
@@ -116,6 +144,8 @@ struct Outbox {
     path: PathBuf,
     /// Whether the file may have rows that have no batch ID in it.
     is_on_disk: bool,
+    /// Whether rows have been collected since the last snapshot.
+    has_news: bool,
     /// When the shipment that is under way was made.
     sealed_at: tokio::time::Instant,
 }
@@ -130,12 +160,15 @@ impl Outbox {
             numbering: Numbering::random(),
             path,
             is_on_disk,
+            has_news: false,
             sealed_at: tokio::time::Instant::now(),
         }
     }
 
     fn collect(&mut self) {
-        recorder::take_all().into_iter().for_each(|(row, proof)| self.unsent.add(row, proof));
+        let rows = recorder::take_all();
+        self.has_news |= !rows.is_empty();
+        rows.into_iter().for_each(|(row, proof)| self.unsent.add(row, proof));
         metrics::gauge!("lanternfish_usage_unsent_rows").set(self.unsent.rows() as f64);
         if self.numbering.open_debit.as_ref().is_some_and(|debit| debit.minute / 60 != now() / 60) {
             self.replace_debit(Some(Posting::for_node(now())));
@@ -158,6 +191,17 @@ impl Outbox {
         Some(self.unsent.shipment.clone()).filter(|shipment| !shipment.0.is_empty())
     }
 
+    fn snapshot(&mut self) -> Option<Vec<u8>> {
+        if wire::cluster_version() < BACKLOG_SINCE {
+            return None;
+        }
+        self.collect();
+        std::mem::take(&mut self.has_news).then(|| {
+            self.unsent.number_pending(&self.numbering);
+            self.unsent.contents()
+        })
+    }
+
     fn save_if_stalled(&mut self) {
         let is_late = *IS_HURRIED.borrow() || self.sealed_at.elapsed() >= REPORT_INTERVAL;
         if is_late && !self.unsent.shipment.0.is_empty() {
@@ -168,7 +212,7 @@ impl Outbox {
 
     fn save(&mut self) -> bool {
         if wire::cluster_version() >= BACKLOG_SINCE {
-            self.unsent.number_pending();
+            self.unsent.number_pending(&self.numbering);
         }
         let saved = self.unsent.write(&self.path);
         self.is_on_disk = saved.is_err() || !self.unsent.is_empty();

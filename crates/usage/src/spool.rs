@@ -31,16 +31,33 @@ pub struct Unsent {
 /// [`Unsent`] there, except in files of releases up to 0.3.
 #[derive(Default, Serialize, Deserialize)]
 struct Backlog {
-    /// The source of the batches that the pending rows will be in. Rows may be added until those are made: an earlier copy of
-    /// the file then makes some of the same IDs, and no others.
-    pending_source: Option<u64>,
+    /// The IDs before those of the batches that the pending rows will be in. Rows may be added until those are made: an earlier
+    /// copy of the file then makes some of the same IDs, and no others.
+    pending_ids: Option<LastIds>,
     shipments: VecDeque<Shipment>,
+    /// Rises with each encoding, through all of the node's lives.
+    generation: u64,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct LastIds {
+    source: u64,
+    serials: [u64; SHARDS],
+}
+
+impl LastIds {
+    fn ship(&mut self, rows: Vec<Counted>) -> Shipment {
+        let batch = |(shard, rows): (Shard, _)| {
+            self.serials[shard.index()] += 1;
+            Batch { shard, id: BatchId { source: self.source, serial: self.serials[shard.index()] }, rows }
+        };
+        Shipment(by_shard(rows).into_iter().map(batch).collect())
+    }
 }
 
 /// Gives out this life's batch IDs.
 pub struct Numbering {
-    source: u64,
-    serials: [u64; SHARDS],
+    last: LastIds,
     /// The debit that is never credited if this node dies.
     pub open_debit: Option<Posting>,
     /// From its first debit on.
@@ -49,15 +66,14 @@ pub struct Numbering {
 
 impl Numbering {
     pub fn random() -> Self {
-        Self { source: rand::random(), serials: [0; SHARDS], open_debit: None, makes_postings: false }
+        let last = LastIds { source: rand::random(), serials: [0; SHARDS] };
+        Self { last, open_debit: None, makes_postings: false }
     }
 
-    fn ship(&mut self, rows: Vec<Counted>) -> Shipment {
-        let batch = |(shard, rows): (Shard, _)| {
-            self.serials[shard.index()] += 1;
-            Batch { shard, id: BatchId { source: self.source, serial: self.serials[shard.index()] }, rows }
-        };
-        Shipment(by_shard(rows).into_iter().map(batch).collect())
+    /// Credits the open debit, if there is one, and makes the next.
+    fn renew_debit(&mut self, now: u64) -> impl Iterator<Item = Row> + use<> {
+        let next = self.open_debit.is_some().then(|| Posting::for_node(now));
+        self.replace_debit(next)
     }
 
     fn replace_debit(&mut self, next: Option<Posting>) -> impl Iterator<Item = Row> + use<> {
@@ -98,7 +114,10 @@ impl Unsent {
         if !self.shipment.0.is_empty() || self.is_empty() {
             return false;
         }
-        self.seal_numbered(now);
+        if self.backlog.pending_ids.take().is_some() {
+            numbering.renew_debit(now).for_each(|row| self.add(row, None));
+            self.seal_numbered(&mut numbering.last, now);
+        }
         if let Some(next) = self.backlog.shipments.pop_front() {
             self.shipment = next;
             return true;
@@ -107,31 +126,28 @@ impl Unsent {
         let mut rows = Vec::from_iter(pending.take(SHIPMENT_ROWS - 2 * SHARDS));
         if numbering.makes_postings {
             add_postings(&mut rows, now);
-            let next = numbering.open_debit.is_some().then(|| Posting::for_node(now));
-            rows.extend(numbering.replace_debit(next).map(|row| (row, None)));
+            rows.extend(numbering.renew_debit(now).map(|row| (row, None)));
         }
-        self.shipment = numbering.ship(rows);
+        self.shipment = numbering.last.ship(rows);
         true
     }
 
     /// Fixes the batch IDs of the pending counts. Call this before they are written.
-    pub fn number_pending(&mut self) {
+    pub fn number_pending(&mut self, numbering: &Numbering) {
         if self.pending.keys().any(|(series, _)| !is_posting(series)) {
-            self.backlog.pending_source.get_or_insert_with(rand::random);
+            self.backlog.pending_ids = Some(numbering.last);
         }
     }
 
     /// Each shard's rows are cut into batches by themselves, so that more rows never make fewer batches.
-    fn seal_numbered(&mut self, now: u64) {
-        let Some(source) = self.backlog.pending_source.take() else { return };
-        let mut numbering = Numbering { source, ..Numbering::random() };
+    fn seal_numbered(&mut self, ids: &mut LastIds, now: u64) {
         let shards = by_shard(std::mem::take(&mut self.pending).into_values());
         let mut shards = Vec::from_iter(shards.into_values().map(Vec::into_iter));
         while shards.iter().any(|rows| rows.len() > 0) {
             let mut rows =
                 Vec::from_iter(shards.iter_mut().flat_map(|rows| rows.take(SHIPMENT_ROWS / SHARDS - 2)));
             add_postings(&mut rows, now);
-            self.backlog.shipments.push_back(numbering.ship(rows));
+            self.backlog.shipments.push_back(ids.ship(rows));
         }
     }
 
@@ -141,9 +157,17 @@ impl Unsent {
             fs::rename(draft_of(path), path)?;
         }
         let mut unsent = Self::read_file(path)?;
+        // A snapshot is not synced, so a loss of power may have damaged it.
+        if let Ok(snapshot) = Self::read_file(&snapshot_of(path))
+            && snapshot.backlog.generation > unsent.backlog.generation
+        {
+            unsent = snapshot;
+        }
         // They may have been sent since the file was written, so no row may join them.
-        let last_minute = unsent.pending.keys().map(|(_, minute)| *minute).max();
-        unsent.seal_numbered(last_minute.unwrap_or(0));
+        if let Some(mut ids) = unsent.backlog.pending_ids.take() {
+            let last_minute = unsent.pending.keys().map(|(_, minute)| *minute).max();
+            unsent.seal_numbered(&mut ids, last_minute.unwrap_or(0));
+        }
         Ok(unsent)
     }
 
@@ -159,19 +183,38 @@ impl Unsent {
     }
 
     /// If nothing is unsent, it leaves no file.
-    pub fn write(&self, path: &Path) -> Result<()> {
+    pub fn write(&mut self, path: &Path) -> Result<()> {
         if self.is_empty() {
             return remove(path);
         }
-        let (draft, encoded) = (draft_of(path), encode(&(self, &self.backlog)));
+        let (draft, contents) = (draft_of(path), self.contents());
         let mut file = File::options().write(true).create(true).truncate(false).mode(0o600).open(&draft)?;
-        let contents = [&crc32c::crc32c(&encoded).to_le_bytes(), &encoded[..]].concat();
         file.write_all(&contents)?;
         file.set_len(contents.len() as u64)?;
         file.sync_all()?;
         fs::rename(draft, path)?;
         sync_folder(path)
     }
+
+    pub fn contents(&mut self) -> Vec<u8> {
+        self.backlog.generation += 1;
+        let encoded = encode(&(&*self, &self.backlog));
+        [&crc32c::crc32c(&encoded).to_le_bytes(), &encoded[..]].concat()
+    }
+}
+
+/// Keeps [`Unsent::contents`] for after a kill, without waiting for the disk. All their counts must have IDs, since they may be
+/// sent before the snapshot is replaced.
+pub fn write_snapshot(path: &Path, contents: Option<Vec<u8>>) -> Result<()> {
+    let Some(contents) = contents else { return remove_file(&snapshot_of(path)) };
+    let mut file =
+        File::options().write(true).create(true).truncate(false).mode(0o600).open(snapshot_of(path))?;
+    file.write_all(&contents)?;
+    Ok(file.set_len(contents.len() as u64)?)
+}
+
+fn snapshot_of(path: &Path) -> PathBuf {
+    path.with_file_name("recent-counts")
 }
 
 fn add_postings(rows: &mut Vec<Counted>, now: u64) {

@@ -13,9 +13,11 @@ pub const SAMPLE_MS: u64 = 250;
 /// Part of the stored format: a doubling of duration spans 2 to this power of a histogram's buckets.
 pub const HISTOGRAM_BITS: u32 = 5;
 
-/// A node that dies loses the counts of this long.
+/// A worker that is killed loses the counts of this long.
+pub const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(50);
+/// A node that loses its disk loses the counts of this long.
 pub const REPORT_INTERVAL: Duration = Duration::from_secs(3);
-/// The same once the node has been asked to stop.
+/// In its place once the node has been asked to stop.
 pub const HURRIED_INTERVAL: Duration = Duration::from_millis(250);
 pub const SHIPMENT_ROWS: usize = 20_000;
 /// Older control nodes would drop postings, so nodes make them only from this cluster version on. They look for it this often.

@@ -4,6 +4,7 @@ use std::sync::atomic::AtomicUsize;
 
 use bucket::faults::Fault;
 use futures::future::join_all;
+use rand::prelude::*;
 
 use super::*;
 
@@ -42,6 +43,26 @@ async fn intake_and_compaction_count_each_run_once() {
             _ = async { Round::begin(&node, Shard::of(SHOP)).await?.finish().await }.await;
         }
         1
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_backup_that_succeeds_has_each_run_once() {
+    at_each_call(async |cluster, store| {
+        let (mut worker, folder, new) = (Worker::new(), tempfile::tempdir().unwrap(), Cluster::new());
+        cluster.send(&worker.ship_one_run()).await;
+        cluster.compact().await;
+        cluster.send(&worker.ship_one_run()).await;
+        let backup = HistoryBackup { store, folder: folder.path().into() };
+        let saved = loop {
+            if let Ok(saved) = backup.save().await {
+                break saved;
+            }
+        };
+        let restore = HistoryBackup { store: new.another_node(), folder: folder.path().into() };
+        restore.restore(&saved, &cluster.store.seal).await.unwrap();
+        new.invocations().await
     })
     .await;
 }
@@ -119,30 +140,56 @@ async fn the_manifest_before_a_lost_or_damaged_one_has_every_count() {
 async fn an_old_copy_of_the_spool_counts_no_run_again_and_takes_no_new_one_with_it() {
     let (cluster, mut unsent) = (Cluster::new(), Unsent::default());
     let path = cluster.folder.path().join("spool");
-    let count_run = |unsent: &mut Unsent| {
-        Worker::new()
-            .ship_one_run()
-            .0
-            .remove(0)
-            .rows
-            .into_iter()
-            .for_each(|(row, proof)| unsent.add(row, proof));
-        unsent.number_pending();
-    };
-    let send_all = async |mut unsent: Unsent| {
-        while unsent.seal(&mut Numbering::random(), START) {
-            cluster.send(&std::mem::take(&mut unsent.shipment)).await;
-        }
-    };
-    count_run(&mut unsent);
+    let mut numbering = Numbering::random();
+    count_run(&mut unsent, &numbering);
     unsent.write(&path).unwrap();
-    count_run(&mut unsent);
-    send_all(unsent).await;
+    count_run(&mut unsent, &numbering);
+    send_all(&cluster, &mut unsent, &mut numbering).await;
 
     cluster.set_time(START + 60);
-    let mut returned = Unsent::read(&path).unwrap();
-    count_run(&mut returned);
-    send_all(returned).await;
+    let (mut returned, mut numbering) = (Unsent::read(&path).unwrap(), Numbering::random());
+    count_run(&mut returned, &numbering);
+    send_all(&cluster, &mut returned, &mut numbering).await;
 
     assert_eq!(cluster.invocations().await, 3);
+}
+
+#[tokio::test]
+async fn each_run_in_a_snapshot_or_the_spool_counts_once_wherever_lives_end() {
+    for seed in 0..20 {
+        let (cluster, mut luck) = (Cluster::new(), StdRng::seed_from_u64(seed));
+        let (path, mut runs) = (cluster.folder.path().join("spool"), 0);
+        for _life in 0..4 {
+            let (mut unsent, mut numbering) = (Unsent::read(&path).unwrap(), Numbering::random());
+            for _ in 0..luck.random_range(1..8) {
+                let step = luck.random_range(0..4);
+                if step < 2 {
+                    count_run(&mut unsent, &numbering);
+                    runs += 1;
+                }
+                match step {
+                    0 => crate::spool::write_snapshot(&path, Some(unsent.contents())).unwrap(),
+                    1 => unsent.write(&path).unwrap(),
+                    2 => send_all(&cluster, &mut unsent, &mut numbering).await,
+                    _ if unsent.seal(&mut numbering, START) => cluster.send(&unsent.shipment).await,
+                    _ => {}
+                }
+            }
+        }
+        send_all(&cluster, &mut Unsent::read(&path).unwrap(), &mut Numbering::random()).await;
+
+        assert_eq!(cluster.invocations().await, runs, "seed {seed}");
+    }
+}
+
+fn count_run(unsent: &mut Unsent, numbering: &Numbering) {
+    Worker::new().ship_one_run().0.remove(0).rows.into_iter().for_each(|(row, proof)| unsent.add(row, proof));
+    unsent.number_pending(numbering);
+}
+
+async fn send_all(cluster: &Cluster, unsent: &mut Unsent, numbering: &mut Numbering) {
+    while !unsent.is_empty() {
+        unsent.seal(numbering, START);
+        cluster.send(&std::mem::take(&mut unsent.shipment)).await;
+    }
 }
