@@ -30,14 +30,20 @@ pub struct LoadingRoom {
     /// Between its parts an image keeps a thread and a decoder.
     images: Semaphore,
     large_images: Semaphore,
-    allowances: RefCell<HashMap<TenantId, Arc<Semaphore>>>,
+    allowances: ByTenant,
+    /// A tenant loads one large image at a time, so that it takes one of their places.
+    large_turns: ByTenant,
 }
+
+#[derive(Default)]
+struct ByTenant(RefCell<HashMap<TenantId, Arc<Semaphore>>>);
 
 /// Dropping it admits the next load.
 pub struct Place<'a> {
     _shared: SemaphorePermit<'a>,
     _allowance: OwnedSemaphorePermit,
     _oversized: Option<SemaphorePermit<'a>>,
+    _turn: Option<OwnedSemaphorePermit>,
 }
 
 impl LoadingRoom {
@@ -50,7 +56,8 @@ impl LoadingRoom {
             oversized: Semaphore::new(1),
             images: Semaphore::new(images),
             large_images: Semaphore::new(images - PLACES_FOR_SMALL_IMAGES),
-            allowances: RefCell::default(),
+            allowances: ByTenant::default(),
+            large_turns: ByTenant::default(),
         }
     }
 
@@ -64,17 +71,20 @@ impl LoadingRoom {
         let memory = self.memory.acquire_many(kilobytes).await;
         Place {
             _oversized: oversized,
+            _turn: None,
             _shared: memory.expect("it is never closed"),
             _allowance: allowance.expect("it is never closed"),
         }
     }
 
     pub async fn enter_image(&self, tenant: TenantId, disk_bytes: u64) -> Place<'_> {
+        let is_large = disk_bytes > SMALL_IMAGE_BYTES;
+        let turn = if is_large { self.large_turns.of(tenant, 1).acquire_owned().await.ok() } else { None };
         let allowance = self.allowance_of(tenant).acquire_many_owned(IMAGE_OF_ALLOWANCE_KB).await;
-        let large =
-            if disk_bytes > SMALL_IMAGE_BYTES { self.large_images.acquire().await.ok() } else { None };
+        let large = if is_large { self.large_images.acquire().await.ok() } else { None };
         Place {
             _oversized: large,
+            _turn: turn,
             _shared: self.images.acquire().await.expect("it is never closed"),
             _allowance: allowance.expect("it is never closed"),
         }
@@ -86,13 +96,46 @@ impl LoadingRoom {
     }
 
     fn allowance_of(&self, tenant: TenantId) -> Arc<Semaphore> {
-        let mut allowances = self.allowances.borrow_mut();
-        allowances.retain(|_, allowance| Arc::strong_count(allowance) > 1);
-        allowances.entry(tenant).or_insert_with(|| Semaphore::new(ALLOWANCE_KB as usize).into()).clone()
+        self.allowances.of(tenant, ALLOWANCE_KB)
+    }
+}
+
+impl ByTenant {
+    fn of(&self, tenant: TenantId, permits: u32) -> Arc<Semaphore> {
+        let mut all = self.0.borrow_mut();
+        all.retain(|_, semaphore| Arc::strong_count(semaphore) > 1);
+        all.entry(tenant).or_insert_with(|| Semaphore::new(permits as usize).into()).clone()
     }
 }
 
 /// A blob is in memory both sealed and opened. The rest is for buffers, and what is kept of a zip's table of contents.
 fn needed_kb(blob_bytes: u64) -> u64 {
     2 * (blob_bytes >> 10) + 1024
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    fn expect_room_for_a_large_image_beside_those_of(tenants: u64) {
+        let room = LoadingRoom::new(512 << 20);
+        let enter = |tenant| room.enter_image(TenantId(tenant), 10 << 30).now_or_never();
+        let _places = Vec::from_iter((1..=tenants).flat_map(|tenant| [enter(tenant), enter(tenant)]));
+
+        assert!(enter(0).is_some(), "it waits");
+    }
+
+    #[test]
+    fn seven_tenants_large_images_leave_room_for_anothers_on_the_smallest_worker() {
+        expect_room_for_a_large_image_beside_those_of(7);
+    }
+
+    /// Expected to fail: see `journal/bugs/large_images_take_all_loads.md`.
+    #[test]
+    #[should_panic(expected = "it waits")]
+    fn and_so_do_eight_tenants() {
+        expect_room_for_a_large_image_beside_those_of(8);
+    }
 }
