@@ -129,6 +129,21 @@ def test_a_group_can_be_deleted_after_its_function_and_is_empty_when_it_is_made_
         assert lines(tenant, name) == logs.describe_log_streams(logGroupName=name)["logStreams"] == []
 
 
+def test_a_name_that_only_shows_another_groups_lines_takes_no_retention_or_deletion(tenant):
+    tenant.deploy(LoggingConfig={"LogGroup": "orders"})
+    tenant.invoke(event={"print": "order 1"})
+    eventually(lambda: printed(tenant))
+    tenant.client.delete_function(**SAMPLE)
+    logs = tenant.connect("logs")
+
+    with refused(404, "ResourceNotFoundException"):
+        logs.put_retention_policy(logGroupName=OWN, retentionInDays=30)
+    with refused(404, "ResourceNotFoundException"):
+        logs.delete_log_group(logGroupName=OWN)
+
+    assert lines(tenant, OWN) == lines(tenant, "orders") == ["order 1"]
+
+
 def test_groups_are_listed_by_identifier_and_by_class(tenant):
     logs = tenant.connect("logs")
     logs.create_log_group(logGroupName="rare", logGroupClass="INFREQUENT_ACCESS")

@@ -31,7 +31,7 @@ A separate archive for each tenant would need its own chain, gaps and merges. A 
 **Three faults in that fix,** found by a model testing stored data:
 
 - The group of a line that has no tag is inferred from its function's present state, so such lines could be erased with another group. They are now only hidden, and kept for the account's longest retention.
-  They can still be hidden with the wrong group, as in 0.3.0: if their version, whose group was not that of `$LATEST`, is deleted, and so is the group of `$LATEST`.
+  A deleted version's [keep their group](upgraded_sandbox_writes_to_wrong_log_group.md).
 - A deletion was dated by one node's clock, and so could erase later lines. It now goes by the stores' clocks (`test_a_control_node_whose_clock_is_ahead_deletes_no_later_line`).
   A worker's clock did the same, so a line counts from no earlier than 0.5 s before it was stored. One that was held up past a deletion therefore stays.
 - The record that a function had left a group could be forgotten while a published version still wrote there. It now stays until that version is gone. This has no test. A function that left

@@ -10,4 +10,5 @@
 
 **Test:** `an_untagged_stream_belongs_to_its_published_versions_group` in `crates/control/src/logs/membership.rs`.
 
-**Left:** Once that version is deleted, such lines belong to the earliest group again.
+**A gap in that fix,** found by a model testing stored data: once that version was deleted, such lines belonged to the earliest group again, and were hidden with it. Its deletion now records its number with its group,
+for up to 16 groups at once and 1,000 versions in each. The same test shows it. Of a version that was deleted under 0.3.0 nothing is stored that names its group, so its lines stay where 0.3.0 showed them.

@@ -68,9 +68,12 @@ pub struct LogGroup {
     pub hidden_before_unix_ms: u64,
     /// It is kept for as long as it hides lines.
     pub is_deleted: bool,
-    /// A retention, longer than the cluster's, that was removed. Whoever does that wants lines to last, so it still holds.
+    /// Whoever removes a retention wants lines to last, so it still holds where the cluster's is shorter.
     #[serde(default, with = "Since::<11>")]
     pub removed_retention_days: Option<u32>,
+    /// In the record that a function has left a group: its deleted versions that wrote there.
+    #[serde(default, with = "Since::<11>")]
+    pub deleted_versions: std::collections::BTreeSet<u32>,
 }
 
 impl LogGroup {
@@ -80,8 +83,12 @@ impl LogGroup {
     }
 
     pub fn oldest_readable(&self, now_unix_ms: u64) -> u64 {
-        let retained =
-            self.kept_days().map_or(0, |days| now_unix_ms.saturating_sub(u64::from(days) * 86_400_000));
-        retained.max(self.hidden_before_unix_ms)
+        self.retention_days.and(self.oldest_kept(now_unix_ms)).unwrap_or(self.hidden_before_unix_ms)
+    }
+
+    /// Among the lines that are past the cluster's retention.
+    pub fn oldest_kept(&self, now_unix_ms: u64) -> Option<u64> {
+        let retained = now_unix_ms.saturating_sub(u64::from(self.kept_days()?) * 86_400_000);
+        Some(retained.max(self.hidden_before_unix_ms))
     }
 }

@@ -206,7 +206,7 @@ pub struct Settings {
     pub events_per_tenant_per_s: u32,
     /// The wait before an event's first retry. The second waits twice as long.
     pub event_retry_ms: u64,
-    /// How long a log line is kept.
+    /// How long a log line is kept, unless its group has a retention.
     pub log_retention_hours: u32,
     /// The lines that one tenant may store in a day, before compression. Its quiet functions have as much again in reserve.
     pub log_mb_per_day: u64,

@@ -23,7 +23,7 @@ use super::{
 };
 use crate::caller::Caller;
 use crate::error::{Error, Result, unavailable, within_quota};
-use crate::logs::groups::keep_hidden;
+use crate::logs::groups::{keep_groups_of_versions, keep_hidden};
 use crate::request::{Body, Paging, Query};
 use crate::{Routes, access};
 
@@ -248,6 +248,7 @@ async fn delete(named: Named) -> Result<StatusCode> {
         None => {
             let remove = |account: &mut Account| {
                 keep_hidden(&named.caller, account, &named.name, None)?;
+                keep_groups_of_versions(account, &named.name, None);
                 let function = account.functions.remove(&named.name).ok_or_else(|| named.not_found())?;
                 Arc::make_mut(&mut account.used_numbers).record(&named.name, function.last_published);
                 crate::triggers::declared::remove(account, &named.name);
@@ -259,7 +260,11 @@ async fn delete(named: Named) -> Result<StatusCode> {
             return Err(Error::invalid("$LATEST version cannot be deleted without deleting the function."));
         }
         Some(Qualifier::Version(VersionNumber::Published(number))) => {
-            named.edit(|function| versions::delete(function, *number)).await?
+            let remove = |account: &mut Account| {
+                keep_groups_of_versions(account, &named.name, Some(*number));
+                versions::delete(named.function_in(account)?, *number)
+            };
+            named.caller.edit(remove).await?
         }
         Some(Qualifier::Alias(_)) => return Err(Error::invalid("To delete an alias, use DeleteAlias")),
     }

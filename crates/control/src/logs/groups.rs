@@ -10,8 +10,8 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use wire::unix_ms;
 
-use super::membership::{date_departures, groups_of, is_needed, writers};
-pub use super::membership::{keep_hidden, stored_limits};
+use super::membership::{date_departures, groups_of, is_needed, restrict_to_members, writers};
+pub use super::membership::{keep_groups_of_versions, keep_hidden, stored_limits};
 use crate::access;
 use crate::caller::Caller;
 use crate::error::{Error, Result, within_quota};
@@ -72,7 +72,8 @@ pub async fn serve(caller: &Caller, operation: &str, body: &[u8]) -> Result<Valu
         }
         "PutRetentionPolicy" => {
             let put = |group: &mut LogGroup| {
-                if group.kept_days().is_none() {
+                if group.retention_days.is_none() {
+                    let hours = hours.max(24 * group.removed_retention_days.unwrap_or(0));
                     let ended = now.saturating_sub(u64::from(hours) * HOUR_MS);
                     group.hidden_before_unix_ms = group.hidden_before_unix_ms.max(ended);
                 }
@@ -83,7 +84,7 @@ pub async fn serve(caller: &Caller, operation: &str, body: &[u8]) -> Result<Valu
             edit(&put).await
         }
         "DeleteRetentionPolicy" => {
-            let still_holds = |days: &u32| days * 24 > hours && wire::cluster_version() >= LogGroupTag::SINCE;
+            let still_holds = |_: &u32| wire::cluster_version() >= LogGroupTag::SINCE;
             let remove = |group: &mut LogGroup| {
                 group.removed_retention_days = group.kept_days().filter(still_holds);
                 Ok(_ = group.retention_days.take())
@@ -148,8 +149,12 @@ async fn is_left_behind(caller: &Caller, name: &str) -> Result<bool> {
     }
     let look = async {
         let Some(query) = super::query_of(caller, name).await? else { return Ok(false) };
-        let any_line = LogQuery { limit: Some(1), ..query };
-        super::read_page(caller, Some(name), any_line).await.map(|page| !page.lines.is_empty())
+        let mut any_line =
+            super::in_own_log(caller, Some(name), LogQuery { limit: Some(1), ..query }).await?;
+        restrict_to_members(&mut any_line, &*caller.account().await?, name);
+        let read = caller.control.logs.read(any_line.clone());
+        let page = super::read(caller, Some(name), &any_line, read, |_| false).await?;
+        Ok::<_, Error>(!page.lines.is_empty())
     };
     look.await.or_else(|error| if error.status == StatusCode::NOT_FOUND { Ok(false) } else { Err(error) })
 }

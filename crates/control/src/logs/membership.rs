@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use function_logs::{GroupLimits, Limit, LogQuery, TenantLimits};
-use model::{Account, Function, LogGroup, LogGroupTag};
+use model::{Account, Function, LogGroup, LogGroupTag, VersionNumber};
 use wire::unix_ms;
 
 use super::groups::{GROUP_PREFIX, is_created, name_in, save};
@@ -20,6 +20,11 @@ use crate::error::{Error, Result};
 const FORMER: &str = "former:";
 /// The time of a last departure, until it is noticed that no published version names the group any more.
 const STILL_WRITING: u64 = u64::MAX;
+/// The time of a first departure, if only published versions have left the group.
+const NEVER_LEFT: u64 = u64::MAX;
+/// These bound a change and a record. The oldest versions are remembered, since only they can have untagged lines.
+const MAX_GROUPS_PER_DELETION: usize = 16;
+const MAX_DELETED_VERSIONS: usize = 1000;
 
 /// The functions whose lines a group has, the present writer first. Those of a deleted function can still be
 /// read as `/aws/lambda/NAME`.
@@ -55,6 +60,18 @@ pub fn restrict(query: &mut LogQuery, account: &Account, group: Option<&str>) {
     query.groups = readable_limits(account, &query.function, group);
     for (function, limits) in &mut query.also {
         *limits = readable_limits(account, function, group);
+    }
+}
+
+/// Also leaves out the lines that a function's own group only shows for another, whose deletion and retention govern them.
+pub fn restrict_to_members(query: &mut LogQuery, account: &Account, group: &str) {
+    if wire::cluster_version() >= LogGroupTag::SINCE {
+        let limits = |function| GroupLimits {
+            others: Limit::NOTHING,
+            ..limits_of(account, function, unix_ms(), |it| it == group)
+        };
+        query.groups = limits(&query.function);
+        query.also.iter_mut().for_each(|(function, groups)| *groups = limits(function));
     }
 }
 
@@ -109,12 +126,15 @@ fn limits_of(account: &Account, function: &str, now: u64, is_wanted: impl Fn(&st
     let left = Vec::from_iter(departures(account, &format!("{function}:")));
     let mut names = account.functions.get(function).map(|it| groups_of(it)).unwrap_or_default();
     names.extend(left.iter().map(|it| it.group.to_owned()));
-    let first = left.iter().min_by_key(|it| it.first_unix_ms);
-    let first = first.map_or_else(|| present_group(account, function), |it| it.group.to_owned());
+    let first = first_group(account, function);
     let hidden_before = oldest_readable(account, &format!("{FORMER}{function}"));
     let untagged = limit(&first).not_before(hidden_before);
     let published = account.functions.get(function).into_iter().flat_map(|it| it.published.values());
-    let elsewhere = published.map(|it| (it.number, it.log_group())).filter(|(_, group)| *group != first);
+    let deleted = left
+        .iter()
+        .flat_map(|it| it.versions.iter().map(|n| (VersionNumber::Published(*n), it.group.to_owned())));
+    let elsewhere =
+        deleted.chain(published.map(|it| (it.number, it.log_group()))).filter(|(_, group)| *group != first);
     let untagged_versions =
         elsewhere.map(|(number, group)| (number, limit(&group).not_before(hidden_before))).collect();
     // A function that is deleted may leave no record of its own group.
@@ -126,6 +146,39 @@ fn limits_of(account: &Account, function: &str, now: u64, is_wanted: impl Fn(&st
     GroupLimits { tagged, others: Limit::default(), untagged_versions, untagged, notices }
 }
 
+/// The group of the untagged lines whose version names no other.
+fn first_group(account: &Account, function: &str) -> String {
+    let left = departures(account, &format!("{function}:")).filter(|it| it.first_unix_ms != NEVER_LEFT);
+    left.min_by_key(|it| it.first_unix_ms)
+        .map_or_else(|| present_group(account, function), |it| it.group.to_owned())
+}
+
+/// Call this before a published version is deleted, or with `None` before all are. Their untagged lines stay in their groups.
+pub fn keep_groups_of_versions(account: &mut Account, function: &str, number: Option<u32>) {
+    if wire::cluster_version() >= LogGroupTag::SINCE {
+        record_groups_of_versions(account, function, number);
+    }
+}
+
+fn record_groups_of_versions(account: &mut Account, function: &str, number: Option<u32>) {
+    let Some(present) = account.functions.get(function) else { return };
+    let (first, mut groups) = (first_group(account, function), BTreeMap::<_, Vec<u32>>::new());
+    let doomed = present.published.iter().filter(|(own, _)| number.is_none_or(|number| number == **own));
+    for (number, group) in doomed.map(|(number, it)| (number, it.log_group())).filter(|it| it.1 != first) {
+        if groups.len() < MAX_GROUPS_PER_DELETION || groups.contains_key(&group) {
+            groups.entry(group).or_default().push(*number);
+        }
+    }
+    for (group, numbers) in groups {
+        let name = format!("{FORMER}{function}:{group}");
+        let new = LogGroup { is_deleted: true, created_unix_ms: NEVER_LEFT, ..LogGroup::default() };
+        let mut record = account.resource::<LogGroup>(&name).cloned().unwrap_or(new);
+        record.deleted_versions.extend(numbers);
+        record.deleted_versions = record.deleted_versions.into_iter().take(MAX_DELETED_VERSIONS).collect();
+        account.put_resource(&name, LogGroup { hidden_before_unix_ms: STILL_WRITING, ..record });
+    }
+}
+
 fn all_limits(account: &Account, now: u64) -> impl Iterator<Item = (LogGroupTag, Limit)> {
     let groups = account.resources::<LogGroup>().filter(|(name, _)| !name.starts_with(FORMER));
     groups
@@ -134,8 +187,7 @@ fn all_limits(account: &Account, now: u64) -> impl Iterator<Item = (LogGroupTag,
 }
 
 fn limit_of(group: &LogGroup, now: u64) -> Limit {
-    let oldest_ms = group.oldest_readable(now);
-    Limit { oldest_ms, oldest_kept_ms: group.kept_days().and(Some(oldest_ms)) }
+    Limit { oldest_ms: group.oldest_readable(now), oldest_kept_ms: group.oldest_kept(now) }
 }
 
 /// Dates up to so many departures that the deletion of a version or a function has completed.
@@ -180,9 +232,16 @@ pub fn keep_hidden(
     let hidden = oldest_untagged(account, function, &present);
     if account.functions.contains_key(function) && is_tagging {
         let name = format!("{FORMER}{function}:{present}");
-        let first = account.resource::<LogGroup>(&name).map_or(now, |it| it.created_unix_ms);
+        let earlier = account.resource::<LogGroup>(&name);
+        let first = earlier.map_or(now, |it| it.created_unix_ms.min(now));
+        let deleted_versions = earlier.map(|it| it.deleted_versions.clone()).unwrap_or_default();
         let stays = account.functions[function].published.values().any(|it| it.log_group() == present);
-        save(caller, account, &name, record(first, if stays { STILL_WRITING } else { now }))?;
+        save(
+            caller,
+            account,
+            &name,
+            LogGroup { deleted_versions, ..record(first, if stays { STILL_WRITING } else { now }) },
+        )?;
     } else if hidden > 0 && departures(account, &format!("{function}:")).next().is_none() {
         save(caller, account, &format!("{FORMER}{function}"), record(0, hidden))?;
     }
@@ -212,12 +271,18 @@ struct Departure<'a> {
     function: &'a str,
     group: &'a str,
     first_unix_ms: u64,
+    versions: &'a BTreeSet<u32>,
 }
 
 impl<'a> Departure<'a> {
-    fn of((name, record): (&'a str, &LogGroup)) -> Option<Self> {
+    fn of((name, record): (&'a str, &'a LogGroup)) -> Option<Self> {
         let (function, group) = name.strip_prefix(FORMER)?.split_once(':')?;
-        Some(Self { function, group, first_unix_ms: record.created_unix_ms })
+        Some(Self {
+            function,
+            group,
+            first_unix_ms: record.created_unix_ms,
+            versions: &record.deleted_versions,
+        })
     }
 }
 
@@ -246,7 +311,7 @@ fn oldest_untagged(account: &Account, function: &str, group: &str) -> u64 {
 mod tests {
     use std::sync::Arc;
 
-    use model::{Integrations, Version, VersionNumber};
+    use model::{Integrations, Version};
 
     use super::*;
 
@@ -275,5 +340,20 @@ mod tests {
 
         assert_eq!((limits.untagged.oldest_ms, limits.untagged_versions[&one].oldest_ms), (5, 0));
         assert_eq!(stored_limits(&account, 9).unwrap().untagged, Limit::default(), "none is erased");
+
+        record_groups_of_versions(&mut account, "shop", Some(1));
+        Arc::make_mut(account.functions.get_mut("shop").unwrap()).published.clear();
+
+        let limits = readable_limits(&account, "shop", None);
+        assert_eq!((limits.untagged.oldest_ms, limits.untagged_versions[&one].oldest_ms), (5, 0));
+        assert_eq!(functions_of(&account, "live").ok(), Some(vec!["shop"]));
+    }
+
+    #[test]
+    fn a_removed_retention_keeps_lines_past_the_clusters_and_ends_none_within_it() {
+        let (group, day_ms) =
+            (LogGroup { removed_retention_days: Some(30), ..LogGroup::default() }, 86_400_000);
+
+        assert_eq!(limit_of(&group, 100 * day_ms), Limit { oldest_ms: 0, oldest_kept_ms: Some(70 * day_ms) });
     }
 }
