@@ -188,8 +188,7 @@ No design closes this and keeps reads available. Take two histories: in one a se
 so to refuse the read in the first they must refuse it in the second, where nothing is wrong but a dead node. A commit to etcd before each confirmation would add one more witness, for 128 writes a second and logs that stop with etcd.
 
 **Somebody who survives knows that a function may have run on a lost worker.** That is a control node, or else the worker's owner. By the same argument, if neither does, the choice is between telling every function of every loss and failing first starts in an outage.
-One part could still be closed: a worker that is lost within 6 s of its last list looks like one that simply died. Owners would have to remember which functions they granted on each host, which needs a new message and work in each cold grant.
-The 6 s also compare two machines' clocks, so a worker whose clock is ahead widens them, and one whose clock is behind can cause a needless notice.
+We [now tell every function then](bugs/lost_worker_leaves_no_notice.md), and owners remember which functions they granted on each host.
 
 Shards are fixed at 32, so more than 32 control nodes don't help.
 

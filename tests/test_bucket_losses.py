@@ -5,8 +5,11 @@ import time
 
 from harness import SAMPLE, Caller, at_once, eventually, returning, zip_of
 from harness.bucket import bucket_down, stored_zips
+from harness.clocks import restart_with_clock
 from harness.etcd import SMALL
 from test_backup import KEYS, follow
+from test_history import totals
+from test_log_store import printer, say
 from test_logs import printed
 
 # Long enough to be given bytecode.
@@ -96,6 +99,26 @@ def test_damaged_code_is_named_before_anything_needs_it(own_cluster):
     eventually(lambda: file.name in cluster.cli("status", check=False).stdout)
 
 
+def test_so_are_damaged_logs_and_history(own_cluster):
+    cluster = own_cluster(*SMALL, "--set=unused_code_retention_s=1")
+    tenant = cluster.new_tenant()
+    tenant.deploy()
+    tenant.invoke(event={"print": "sold"})
+    eventually(lambda: totals(tenant).get("invokes") and printed(tenant))
+    eventually(lambda: any(cluster.dir.glob("data/bucket/usage/16/tables/*")))
+    cluster.down()
+
+    for kind in "logs/*/segments", "usage/16/tables":
+        for file in cluster.dir.glob(f"data/bucket/{kind}/*"):
+            contents = file.read_bytes()
+            file.write_bytes(bytes([contents[0] ^ 1]) + contents[1:])
+
+    cluster.cli("up", "--port", 0, "--detach")
+    eventually(
+        lambda: all(it in cluster.cli("status", check=False).stdout for it in ("/segments/", "/tables/"))
+    )
+
+
 def test_a_revocation_during_an_outage_is_recorded_though_the_control_nodes_restart(own_cluster):
     cluster = own_cluster(*SMALL)
     tenant = cluster.new_tenant()
@@ -111,6 +134,22 @@ def test_a_revocation_during_an_outage_is_recorded_though_the_control_nodes_rest
         cluster.cli("node", "restart", node["name"])
 
     eventually(lambda: any(cluster.dir.glob(f"data/bucket/revoked-keys/{key}*")), within=30)
+
+
+def test_and_after_a_backup_of_which_the_bucket_took_no_note(own_cluster):
+    cluster = own_cluster(*SMALL)
+    tenant = cluster.new_tenant()
+    key = tenant.http("POST", KEYS).json()["access_key_id"]
+    # A key that is at most a minute newer than a control node is recorded anyway.
+    for node in cluster.nodes("control"):
+        restart_with_clock(cluster, node["name"], -200)
+    (obstacle := cluster.dir / "data/bucket/backup-times").touch()
+    cluster.cli("backup", cluster.dir / "backup")
+    obstacle.unlink()
+
+    eventually(lambda: tenant.http("DELETE", f"{KEYS}/{key}").status in (204, 404))
+
+    eventually(lambda: any(cluster.dir.glob(f"data/bucket/revoked-keys/{key}*")), within=20)
 
 
 def test_a_revoked_key_stays_revoked_in_a_new_cluster_that_has_the_same_bucket(garage, own_cluster, tmp_path):
@@ -129,3 +168,23 @@ def test_a_revoked_key_stays_revoked_in_a_new_cluster_that_has_the_same_bucket(g
         follow(caller, new)
     eventually(lambda: tenant.http("GET", KEYS).status == 200)
     assert leaked.http("GET", KEYS).status == 403
+
+
+def test_that_cluster_has_the_later_lines_too_and_the_longer_retention(garage, own_cluster, tmp_path):
+    old = own_cluster(*SMALL, garage.flag)
+    tenant, group = printer(old), {"logGroupName": "/aws/lambda/sample"}
+    tenant.connect("logs").put_retention_policy(**group, retentionInDays=1)
+    records = eventually(lambda: garage.objects("log-retentions/"), within=20)
+    old.cli("backup", tmp_path / "backup")
+    tenant.connect("logs").put_retention_policy(**group, retentionInDays=30)
+    say(tenant, "after the backup")
+    eventually(lambda: garage.objects("log-retentions/").keys().isdisjoint(records))
+    old.down()
+
+    new = own_cluster(*SMALL, garage.flag)
+    new.cli("restore", tmp_path / "backup", "--seal-key", old.dir / "secrets/seal.key")
+
+    follow(tenant, new)
+    del tenant.env
+    eventually(lambda: "after the backup" in tenant.cli("logs", "sample", check=False).stdout)
+    assert [it["retentionInDays"] for it in tenant.connect("logs").describe_log_groups()["logGroups"]] == [30]

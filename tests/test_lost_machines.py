@@ -1,6 +1,9 @@
 """What goes with a machine's disk: log lines that were on their way, and what it knew of the logs."""
 
 import shutil
+import time
+from contextlib import suppress
+from signal import SIGCONT, SIGSTOP
 
 import pytest
 from harness import eventually
@@ -9,6 +12,8 @@ from harness.etcd import SMALL
 from test_backup import back_up_and_stop, follow
 from test_history import totals
 from test_log_store import printed, printer, say, until_told
+
+RESENDS = "lanternfish_log_resends_total"
 
 
 class LostError(Exception):
@@ -31,6 +36,49 @@ def restart(cluster, nodes):
         cluster.until_ready(node["name"])
 
 
+def test_lines_that_wait_for_the_bucket_outlast_their_workers_disk(own_cluster):
+    cluster = own_cluster(*SMALL)
+    say(tenant := printer(cluster), "before")
+
+    with bucket_down(cluster):
+        for text in "sent", "queued":
+            tenant.invoke(event={"text": text}).result
+            resends = cluster.metric("worker", RESENDS)
+            eventually(lambda resends=resends: cluster.metric("worker", RESENDS) > resends + 10)
+        lost = cluster.kill_all("worker")
+    shutil.rmtree(cluster.dir / "data/worker-0/unsent-logs")
+    restart(cluster, lost)
+
+    until_told(tenant, "may be missing")
+    eventually(lambda: printed(tenant)[:3] == ["before", "sent", "queued"], within=20)
+    assert len(printed(tenant)) == 4
+
+
+def lose_an_unheard_worker(cluster, *other_roles):
+    """Gives a tenant whose function first ran after the worker's links had broken."""
+    say(known := printer(cluster), "before")
+    tenant = printer(cluster)
+    for control in cluster.nodes("control"):
+        cluster.signal(control, SIGSTOP)
+    # Links break after 0.8 s, and the next list is overdue after 6 s.
+    time.sleep(2)
+    tenant.invoke(event={"text": "never stored"}).result
+    lost = cluster.kill_all(*other_roles, "worker")
+    shutil.rmtree(cluster.dir / "data/worker-0/unsent-logs")
+    for control in cluster.nodes("control"):
+        cluster.signal(control, SIGCONT)
+    restart(cluster, lost)
+    until_told(known, "may be missing")
+    return tenant
+
+
+@pytest.mark.parametrize("also_lost", [[], ["placement"]], ids=["alone", "with_its_owner"])
+def test_a_function_that_began_on_an_unheard_worker_is_told_of_its_loss(own_cluster, also_lost):
+    tenant = lose_an_unheard_worker(own_cluster(*SMALL), *also_lost)
+
+    eventually(lambda: "may be missing" in "".join(printed(tenant)), within=20)
+
+
 @expected_to_fail("unsent_lines_go_with_their_worker")
 def test_an_answered_runs_lines_outlast_its_workers_disk(own_cluster):
     cluster = own_cluster(*SMALL)
@@ -46,6 +94,25 @@ def test_an_answered_runs_lines_outlast_its_workers_disk(own_cluster):
     check("unsent" in printed(tenant))
 
 
+def test_an_answered_run_is_counted_once_though_its_worker_is_killed(own_cluster):
+    cluster = own_cluster(*SMALL)
+    tenant, snapshot = printer(cluster), cluster.dir / "data/worker-0/recent-counts"
+
+    def has_the_run():
+        with suppress(FileNotFoundError):
+            return b"sample" in snapshot.read_bytes()
+
+    controls = cluster.kill_all("control")
+    tenant.invoke(event={"text": "unsent"}).result
+    eventually(has_the_run, within=20)
+    restart(cluster, cluster.kill_all("worker") + controls)
+    cluster.until_serving()
+
+    assert tenant.invoke().error
+    eventually(lambda: totals(tenant).get("errors"))
+    assert totals(tenant)["invokes"] == 2
+
+
 @expected_to_fail("killed_node_loses_its_last_counts")
 def test_an_answered_run_is_counted_though_its_worker_is_lost(own_cluster):
     cluster = own_cluster(*SMALL)
@@ -55,8 +122,8 @@ def test_an_answered_run_is_counted_though_its_worker_is_lost(own_cluster):
     with bucket_down(cluster):
         tenant.invoke(event={"text": "unsent"}).result
         lost = cluster.kill_all("worker", "control")
-    (cluster.dir / "data/worker-0/unsent-counts").unlink(missing_ok=True)
-    (cluster.dir / "data/worker-0/unsent-counts.new").unlink(missing_ok=True)
+    for name in "unsent-counts", "unsent-counts.new", "recent-counts":
+        (cluster.dir / "data/worker-0" / name).unlink(missing_ok=True)
     restart(cluster, lost)
     cluster.until_serving()
 
@@ -89,15 +156,32 @@ def test_a_read_is_refused_though_all_who_knew_of_the_lost_lines_are_gone(own_cl
     check(eventually(answer).returncode != 0)
 
 
-@expected_to_fail("backup_has_no_logs_or_events")
 def test_a_backup_has_the_logs(own_cluster, tmp_path):
     old = own_cluster(*SMALL)
     say(tenant := printer(old), "before")
 
     arguments, new = back_up_and_stop(old, tmp_path), own_cluster(*SMALL)
-    new.cli(*arguments)
+    assert "Warning" not in new.cli(*arguments).stdout
 
     follow(tenant, new)
     del tenant.env
     eventually(lambda: tenant.cli("logs", "sample", check=False).returncode == 0)
-    check("before" in printed(tenant))
+    say(tenant, "after")
+    assert printed(tenant) == ["before", "after"]
+
+
+@expected_to_fail("backup_has_no_logs_or_events")
+def test_a_backup_has_the_queued_events(own_cluster, tmp_path):
+    old = own_cluster(*SMALL)
+    tenant = printer(old)
+    old.kill_all("dispatcher")
+    tenant.invoke(event={"text": "queued"}, InvocationType="Event")
+
+    arguments, new = back_up_and_stop(old, tmp_path), own_cluster(*SMALL)
+    assert "no queued events" in new.cli(*arguments).stdout
+
+    follow(tenant, new)
+    eventually(lambda: tenant.cli("logs", "sample", check=False).returncode == 0)
+    tenant.invoke(event={"text": "later", "bursts": 10}, InvocationType="Event")
+    eventually(lambda: printed(tenant).count("later") >= 10)
+    check("queued" in printed(tenant))

@@ -1,10 +1,20 @@
-# Open: a backup has no logs or queued events, and two lost disks lose data
+# Partly open: a backup had no logs, and has no queued events
 
 **Found by:** It was on record in `docs/recovery.md`.
 
-**Logs and events.** Nothing was tried. Logs stay in the bucket, and can be read again after a restore into the same cluster. Events that were queued at a backup have mostly run by the time of a restore, and would run again.
+**Showed:** A restored cluster had no lines. That was so even in the old cluster's S3 bucket, since a new cluster has another prefix and key.
+
+**Fix:** A backup copies each shard's chain of segments to its shared folder. A restore seals them again under the same names, so their positions, and with them retentions and deletions, mean what they did.
+If the old prefix still has the shard, that is copied instead, since it goes on after the backup. Both commands say what they lack.
+Appending the lines as a migration does would have given them new positions, and brought back deleted ones. Control nodes drop their rules when a restore begins, or they would thin old segments by a catalog that knows none of their groups.
+
+**Test:** `test_a_backup_has_the_logs`, `test_that_cluster_has_the_later_lines_too_and_the_longer_retention`, and `crates/function_logs/src/tests/backups.rs`.
+
+**Cost:** The backups' folder needs room for the logs, and each backup reads them all. `--without-logs` leaves them out. Two chains can't be joined, so a shard that another cluster's tenants have used is left as it is, with a warning.
+
+**Events** are open, and nothing was built. A backup can't know which of its events ran afterwards. Nearly all will have, so its restore would run those again, hours later, and still lack all that were accepted since.
+`test_a_backup_has_the_queued_events` is expected to fail.
 
 **Two disks, and `trust-peer`.** No fix is possible with three copies. A write must be confirmed while one of three machines is down, so it then has two copies. If those two disks are lost before the third machine is back, nothing has it.
-`trust-peer` is the operator's way to go on from that third disk. That argument does not cover five members of etcd, which could outlast two bad disks; that was not tried.
-
-**Test:** `test_a_backup_has_the_logs`, expected to fail.
+`trust-peer` is the operator's way to go on from that third disk.
+That argument does not cover five members of etcd, which could outlast two bad disks; that was not tried.

@@ -10,4 +10,6 @@
 
 **Cost:** Those reads, with a day between passes.
 
-**Not done:** Logs and history are not read for damage. A cluster of one machine has one disk, on which a second copy would be lost with the first.
+**Logs and history** are now read in the same way (`test_so_are_damaged_logs_and_history`), and a backup has both.
+
+**One machine's bucket is a single copy.** That cluster has one data disk, on which a second copy would be lost with the first. Its second copy is a backup.

@@ -14,3 +14,7 @@ One write that fails on a hung Garage node is enough. The audit's records were n
 **Cost:** While the bucket is full, a read needs an end time.
 
 **What can't be fixed:** Lines that wait on a worker which no control node hears. That looks like an idle or dead worker, so reads would have to fail whenever one is down. They get a notice after a minute.
+
+**Two gaps in that fix,** found by a model testing the operator's tools. A read whose 10 s ended between an append's timeout and its resend went ahead. So did the first read after an outage, since appends that were turned away at once had never counted.
+A node now expects the resend of every append that it did not store, and the sequel of a full one, for 3 s, and dates each from its first try. A read that times out always fails. The tests are in `crates/function_logs/src/backlog.rs`.
+A read can wait those 3 s for a worker that has died.

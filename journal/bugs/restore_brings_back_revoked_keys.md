@@ -21,3 +21,6 @@ and copies the record first. The test is in `tests/test_bucket_losses.py`.
 
 **Another,** from the same model: revocations that the bucket had yet to take were only in memory. They now wait on each control node's disk too, so one is missed only if all of those die within the moment
 before that write, or lose their disks. The test is in the same file.
+
+**A third,** from the same model's reading: a key is recorded only if a backup may have it, and a backup went on if a full bucket refused its note. The note then goes to etcd, and a backup that neither takes fails.
+The test is `test_and_after_a_backup_of_which_the_bucket_took_no_note`.

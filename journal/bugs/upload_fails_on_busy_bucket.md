@@ -10,4 +10,6 @@
 
 **Cost:** A deploy to a slow bucket waits longer for its 503.
 
-**Not done:** A folder keeps its total time. How fast Garage refills an emptied node is Garage's setting, which `docs/bucket.md` gives.
+A folder is watched in the same way (`nor_for_a_folder_that_does`). One that answers lookups and takes no write keeps its total time, since a probe that wrote would wait behind a slow disk's large writes.
+
+**Not ours:** How fast Garage refills an emptied node is Garage's setting, which `docs/bucket.md` gives.

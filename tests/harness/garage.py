@@ -46,7 +46,10 @@ class Garage:
     @property
     def flag(self):
         """For `lanternfish up`."""
-        fields = {"endpoints": self.endpoints, "name": BUCKET, "region": REGION}
+        return self.flag_for(self.endpoints)
+
+    def flag_for(self, endpoints):
+        fields = {"endpoints": endpoints, "name": BUCKET, "region": REGION}
         fields["key_file"] = str(self.dir / "key.json")
         return (
             "--set=bucket={"

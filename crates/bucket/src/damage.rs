@@ -35,6 +35,11 @@ pub fn report(error: &anyhow::Error) -> bool {
     true
 }
 
+/// The same for a reader that raced with deletions, to which a missing object means nothing.
+pub fn report_if_corrupt(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Damage::Corrupt(_))) && report(error)
+}
+
 /// Publishes this node's reports, and returns the keys that any node has reported lately.
 pub async fn exchange(bucket: &Bucket) -> Result<BTreeSet<String>> {
     let mut keys = BTreeSet::new();

@@ -12,6 +12,7 @@ pub mod heaps;
 mod hedge;
 pub mod migration;
 mod s3;
+pub mod scrub;
 
 use std::fs::File;
 use std::ops::Range;
@@ -195,7 +196,7 @@ impl Bucket {
         };
         tokio::select! {
             outcome = unhedged.call("put", key, bytes, write) => outcome,
-            silence = self.until_silent(key), if self.folder.is_none() => Err(silence),
+            silence = self.until_silent(key) => Err(silence),
         }
     }
 
@@ -408,6 +409,15 @@ mod tests {
         let outcomes = tokio::join!(write(&busy, 8), write(&hung, 40), hang);
 
         assert!(matches!(outcomes, (Ok(()), Err(Error::Timeout(_)), ())), "{outcomes:?}");
+    }
+
+    #[tokio::test]
+    async fn nor_for_a_folder_that_does() {
+        let ((_, store), folder) = (slow_bucket(13), tempfile::tempdir().unwrap());
+        store.config_mut(|config| config.wait_get_per_call = Duration::from_secs(60));
+        let hung = Bucket::new(Arc::new([store as _]), Some(folder.path().into()), "folder".into());
+
+        assert!(matches!(hung.put("key", vec![0; 40 << 20].into()).await, Err(Error::Timeout(_))));
     }
 
     #[tokio::test]

@@ -1,5 +1,6 @@
 //! The configuration, which etcd holds. Read it through a [`Mirror`], and write it with [`Etcd`].
 
+mod backup_time;
 mod change;
 mod compression;
 pub mod etcd;

@@ -19,15 +19,18 @@ pub struct BucketHealth {
 }
 
 impl BucketHealth {
-    /// Probes the bucket, checks and collects code, and records revoked keys from now on.
-    pub fn watch(
+    /// Probes the bucket, checks and collects code, and records revoked keys and retentions from now on.
+    pub async fn watch(
         config: &NodeConfig,
         bucket: Bucket,
         mirror: Mirror,
         is_migrated: watch::Receiver<bool>,
-    ) -> Self {
+    ) -> anyhow::Result<Self> {
+        let seal = catalog::seal::Seal::load(&config.credentials_dir)?;
+        tokio::spawn(blobs::backup::retentions::keep_recording(bucket.clone(), seal, mirror.clone()));
         tokio::spawn(blobs::backup::revocations::keep_recording(
             bucket.clone(),
+            catalog::Etcd::connect(config).await?,
             mirror.clone(),
             config.data_dir.clone(),
         ));
@@ -49,7 +52,7 @@ impl BucketHealth {
                 tokio::time::sleep(PROBE_INTERVAL).await;
             }
         });
-        Self { location, error, missing_code, damaged }
+        Ok(Self { location, error, missing_code, damaged })
     }
 
     pub fn status(&self) -> BucketStatus {

@@ -75,14 +75,12 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
     let dispatchers = Bus::connect(&config)?;
     let store_clock = dispatchers.follow_clock();
     let owners = owners::Owners::link(&config.topology, &identity);
-    let asked = owners.clone();
-    let last_leases = Box::new(move || Box::pin(asked.clone().last_leases()) as _);
     let logs = LogService::start(
         &config,
         bucket.clone(),
         store_clock.clone(),
         mirror.clone(),
-        last_leases,
+        Box::new(owners.clone()),
         logs::groups::stored_limits,
     )
     .await?;
@@ -98,7 +96,8 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
             bucket.clone(),
             mirror.clone(),
             is_migrated,
-        ),
+        )
+        .await?,
         owners,
         code,
         logs: logs.clone(),

@@ -5,12 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use function_logs::AskOwners;
+use futures::future::BoxFuture;
 use model::{
     Epoch, FunctionId, HostId, NodeConfig, PartitionId, PlacementId, Revision, Role, Seen, TenantId,
     TenantMetrics, Topology, VersionId,
 };
 use protocol::{
-    AliasMove, Answer, InitCheck, PartitionStatus, PrewarmProgress, Query, TemplateState, Ticket,
+    AliasMove, Answer, HostLeases, InitCheck, PartitionStatus, PrewarmProgress, Query, TemplateState, Ticket,
+    WorkerHosts,
 };
 use tokio::sync::broadcast;
 use tokio::time::timeout;
@@ -41,6 +44,7 @@ pub struct Owners {
     figures: broadcast::Sender<(Ticket, Arc<TenantMetrics>)>,
     applied: broadcast::Sender<(PartitionId, TenantId, Revision)>,
     checked_keys: broadcast::Sender<(Ticket, bool)>,
+    leases: broadcast::Sender<(Ticket, Vec<HostLeases>)>,
 }
 
 impl Owners {
@@ -55,6 +59,7 @@ impl Owners {
             figures: broadcast::Sender::new(4096),
             applied: broadcast::Sender::new(4096),
             checked_keys: broadcast::Sender::new(4096),
+            leases: broadcast::Sender::new(1024),
         };
         for (node, address) in (0..).map(PlacementId).zip(topology.addresses(Role::Placement)) {
             let (owners, identity) = (owners.clone(), identity.clone());
@@ -183,13 +188,6 @@ impl Owners {
         answers.into_iter().collect()
     }
 
-    /// Each host's address, and the time since its last lease.
-    pub async fn last_leases(self) -> Vec<(HostId, IpAddr, Duration)> {
-        let partitions = self.status().await.into_iter().flat_map(|(_, partitions)| partitions);
-        let hosts = partitions.flat_map(|partition| partition.hosts);
-        hosts.filter_map(|it| Some((it.host, it.worker?.ip(), it.since_last_lease?))).collect()
-    }
-
     async fn converse(
         &self,
         node: PlacementId,
@@ -214,10 +212,40 @@ impl Owners {
                     Ok(Answer::Status(partitions)) => _ = self.statuses.send((node, partitions)),
                     Ok(Answer::TenantMetrics(ticket, figures)) => _ = self.figures.send((ticket, figures)),
                     Ok(Answer::KeyChecked { ticket, is_revoked }) => _ = self.checked_keys.send((ticket, is_revoked)),
+                    Ok(Answer::RecentLeases(ticket, hosts)) => _ = self.leases.send((ticket, hosts)),
                     Ok(Answer::Machines(addresses)) => _ = model::learn_added_machines(&addresses),
                     Err(_closed) => return,
                 },
             }
         }
+    }
+}
+
+impl AskOwners for Owners {
+    fn last_leases(&self) -> BoxFuture<'_, Vec<(HostId, IpAddr, Duration)>> {
+        Box::pin(async {
+            let partitions = self.status().await.into_iter().flat_map(|(_, partitions)| partitions);
+            let hosts = partitions.flat_map(|partition| partition.hosts);
+            hosts.filter_map(|it| Some((it.host, it.worker?.ip(), it.since_last_lease?))).collect()
+        })
+    }
+
+    fn recent_leases(&self, hosts: WorkerHosts, within: Duration) -> BoxFuture<'_, Vec<HostLeases>> {
+        Box::pin(async move {
+            let (mut answers, ticket, mut all) = (self.leases.subscribe(), rand::random(), Vec::new());
+            let mut awaited = self.queries.send(Query::RecentLeases { ticket, hosts, within }).unwrap_or(0);
+            let gather = async {
+                while awaited > 0 {
+                    if let Ok((answered, hosts)) = answers.recv().await
+                        && answered == ticket
+                    {
+                        all.extend(hosts);
+                        awaited -= 1;
+                    }
+                }
+            };
+            _ = timeout(STATUS_WITHIN, gather).await;
+            all
+        })
     }
 }

@@ -1,4 +1,4 @@
-//! The appends that a holder has yet to store. While it is behind, a new read waits for them, so that a slow bucket or a
+//! The appends to one shard that a node has yet to store. While it is behind, a new read waits for them, so that a slow bucket or a
 //! takeover makes the read late, or fails it, and never leaves it short.
 
 use std::collections::BTreeMap;
@@ -7,8 +7,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 
+use crate::batch::{Batch, Source};
 use crate::reader::Gap;
-use crate::tuning::{CATCH_UP_TIMEOUT, RESEND_TIME, SLOW_APPEND};
+use crate::tuning::{
+    CATCH_UP_TIMEOUT, EXPECT_APPEND_FOR, RESEND_TIME, RETRY_INTERVAL, SHIPMENT_BYTES, SLOW_APPEND,
+};
 
 #[derive(Default)]
 pub struct Backlog {
@@ -18,27 +21,55 @@ pub struct Backlog {
 
 #[derive(Default)]
 struct State {
-    /// When each append arrived, in that order, and the time of its oldest line.
-    arrivals: BTreeMap<u64, (Instant, u64)>,
+    under_way: BTreeMap<u64, Arrival>,
+    /// Resends, and the rest of what took several shipments, each with when it is no longer expected.
+    expected: BTreeMap<Queue, (Arrival, Instant)>,
     /// Until then, workers may still be sending lines that they had to hold back.
     resent_by: Option<Instant>,
+    /// The time of the oldest line that held them back.
+    held_back_ms: u64,
+}
+
+/// A worker, and whether this is its queue of routine reports. Each has one append to a shard under way at a time.
+type Queue = (Source, bool);
+
+#[derive(Clone, Copy)]
+struct Arrival {
+    /// Of its first try.
+    at: Instant,
+    first_ms: u64,
 }
 
 /// An append, until this is dropped.
-pub struct Pending<'a>(&'a Backlog, u64);
+pub struct Pending<'a> {
+    backlog: &'a Backlog,
+    number: u64,
+    queue: Queue,
+    is_full: bool,
+    pub is_stored: bool,
+}
 
 impl Backlog {
-    pub fn begin_append(&self, first_ms: u64) -> Pending<'_> {
-        let number = self.appends.fetch_add(1, Ordering::Relaxed);
-        self.state.send_modify(|state| _ = state.arrivals.insert(number, (Instant::now(), first_ms)));
-        Pending(self, number)
+    pub fn begin_append(&self, batches: &[Batch]) -> Option<Pending<'_>> {
+        let (number, now) = (self.appends.fetch_add(1, Ordering::Relaxed), Instant::now());
+        let queue = batches.first().map(|batch| (batch.source, batch.is_reports))?;
+        let mut arrival =
+            Arrival { at: now, first_ms: batches.iter().map(|batch| batch.times.first_ms).min()? };
+        self.state.send_modify(|state| {
+            if let Some((earlier, _)) = state.expected.remove(&queue).filter(|(_, until)| now < *until) {
+                arrival = Arrival { at: earlier.at, first_ms: earlier.first_ms.min(arrival.first_ms) };
+            }
+            state.under_way.insert(number, arrival);
+        });
+        let is_full = batches.iter().map(Batch::bytes).sum::<usize>() >= SHIPMENT_BYTES;
+        Some(Pending { backlog: self, number, queue, is_full, is_stored: false })
     }
 
     pub fn expect_resends(&self) {
         self.state.send_modify(|state| state.resent_by = Some(Instant::now() + RESEND_TIME));
     }
 
-    /// For a read of the lines up to `until_ms`. Returns at once unless the holder is behind with any that are so old. They may be
+    /// For a read of the lines up to `until_ms`. Returns at once unless the node is behind with any that are so old. They may be
     /// of any function, since a worker holds back all of a shard's lines behind those that it has sent.
     pub async fn catch_up(&self, until_ms: Option<u64>) -> Result<(), Gap> {
         let until_ms = until_ms.unwrap_or(u64::MAX);
@@ -50,26 +81,40 @@ impl Backlog {
             }
             self.until_stored(resent_by, until_ms).await;
         };
-        let is_behind = timeout(CATCH_UP_TIMEOUT, catch_up).await.is_err();
-        let oldest_ms = self.state.borrow().arrivals.values().map(|(_, first_ms)| *first_ms).min();
-        oldest_ms
-            .filter(|_| is_behind)
-            .map_or(Ok(()), |oldest_ms| Err(Gap::Waiting(oldest_ms.saturating_sub(1))))
+        timeout(CATCH_UP_TIMEOUT, catch_up).await.map_err(|_| {
+            let state = self.state.borrow();
+            let held_back_ms = state.resent_by.filter(|by| Instant::now() < *by).map(|_| state.held_back_ms);
+            let oldest_ms = state.unstored().map(|it| it.first_ms).chain(held_back_ms).min();
+            Gap::Waiting(oldest_ms.unwrap_or(state.held_back_ms).saturating_sub(1))
+        })
     }
 
     async fn until_stored(&self, arrived_by: Instant, until_ms: u64) {
-        let is_over =
-            |it: &State| it.arrivals.values().all(|(at, first_ms)| *at > arrived_by || *first_ms > until_ms);
-        _ = self.state.subscribe().wait_for(is_over).await;
+        let is_over = |it: &State| it.unstored().all(|it| it.at > arrived_by || it.first_ms > until_ms);
+        // An expectation ends without a change.
+        while timeout(RETRY_INTERVAL, self.state.subscribe().wait_for(is_over)).await.is_err() {}
+    }
+}
+
+impl State {
+    fn unstored(&self) -> impl Iterator<Item = &Arrival> {
+        let expected = self.expected.values().filter(|(_, until)| Instant::now() < *until);
+        self.under_way.values().chain(expected.map(|(arrival, _)| arrival))
     }
 }
 
 impl Drop for Pending<'_> {
     fn drop(&mut self) {
-        self.0.state.send_modify(|state| {
-            // Its worker has sent the shard nothing since.
-            if state.arrivals.remove(&self.1).is_some_and(|(arrived, _)| arrived.elapsed() >= SLOW_APPEND) {
-                state.resent_by = Some(Instant::now() + RESEND_TIME);
+        self.backlog.state.send_modify(|state| {
+            let (Some(arrival), now) = (state.under_way.remove(&self.number), Instant::now()) else { return };
+            if !self.is_stored || self.is_full {
+                state.expected.insert(self.queue, (arrival, now + EXPECT_APPEND_FOR));
+            } else if now >= arrival.at + SLOW_APPEND {
+                // Its worker has sent the shard nothing since.
+                let earlier_ms =
+                    state.resent_by.filter(|by| now < *by).map(|_| state.held_back_ms).filter(|ms| *ms > 0);
+                state.held_back_ms = arrival.first_ms.min(earlier_ms.unwrap_or(u64::MAX));
+                state.resent_by = Some(now + RESEND_TIME);
             }
         });
     }
@@ -79,25 +124,65 @@ impl Drop for Pending<'_> {
 mod tests {
     use std::time::Duration;
 
-    use super::*;
+    use model::LogId;
 
-    #[tokio::test(start_paused = true)]
-    async fn a_read_waits_for_a_slow_append_and_for_the_lines_behind_it_but_not_for_a_prompt_one() {
+    use super::*;
+    use crate::tests::line;
+
+    /// When an append arrives and ends, whether it is stored, and its size.
+    type Append = (u64, u64, bool, usize);
+
+    /// When each read is let go, or `None` if it fails.
+    async fn reads<const N: usize>(appends: &[Append], times: [u64; N]) -> Vec<Option<u128>> {
         let (backlog, began) = (Backlog::default(), Instant::now());
         let at = |ms| sleep_until(began + Duration::from_millis(ms));
         let worker = async {
-            for (sent, stored) in [(0, 300), (400, 2500), (2600, 3500), (3600, 3900)] {
+            for &(sent, ended, is_stored, bytes) in appends {
                 at(sent).await;
-                let _pending = backlog.begin_append(sent);
-                at(stored).await;
+                let batch = Batch::new(LogId(1), "sample", 1, &[line(sent, &"x".repeat(bytes))]);
+                let mut pending = backlog.begin_append(&[batch]).unwrap();
+                at(ended).await;
+                pending.is_stored = is_stored;
             }
         };
         let read = async |ms| {
             at(ms).await;
-            backlog.catch_up(None).await.unwrap();
-            began.elapsed().as_millis()
+            backlog.catch_up(None).await.ok().map(|()| began.elapsed().as_millis())
         };
+        tokio::join!(worker, futures::future::join_all(times.map(read))).1
+    }
 
-        assert_eq!(tokio::join!(worker, read(200), read(2000), read(2550)), ((), 200, 3500, 3500));
+    #[tokio::test(start_paused = true)]
+    async fn a_read_waits_for_a_slow_append_and_for_the_lines_behind_it_but_not_for_a_prompt_one() {
+        let appends =
+            [(0, 300), (400, 2500), (2600, 3500), (3600, 3900)].map(|(sent, stored)| (sent, stored, true, 1));
+
+        assert_eq!(reads(&appends, [200, 2000, 2550]).await, [200, 3500, 3500].map(Some));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_read_whose_time_ends_between_two_appends_fails() {
+        for is_stored in [false, true] {
+            assert_eq!(
+                reads(&[(0, 20_000, is_stored, 1), (20_200, 40_000, false, 1)], [10_100]).await,
+                [None]
+            );
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_read_waits_for_what_was_turned_away_and_for_every_shipment_behind_it() {
+        let refused = (0..10).map(|turn| (200 * turn, 200 * turn, false, 1));
+        let stored =
+            [(2000, 2100, SHIPMENT_BYTES), (2100, 2600, 1), (2650, 3000, SHIPMENT_BYTES), (3010, 3300, 1)];
+        let appends =
+            Vec::from_iter(refused.chain(stored.map(|(sent, ended, bytes)| (sent, ended, true, bytes))));
+
+        assert_eq!(reads(&appends, [1900, 2050]).await, [3300, 3300].map(Some));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn but_not_for_long_if_its_worker_is_gone() {
+        assert_eq!(reads(&[(0, 0, false, 1)], [1000]).await, [Some(EXPECT_APPEND_FOR.as_millis())]);
     }
 }

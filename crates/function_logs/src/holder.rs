@@ -15,7 +15,6 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout_at};
 use wire::report_failure;
 
-use crate::backlog::Backlog;
 use crate::batch::{Batch, Source};
 use crate::chain::Chain;
 use crate::heads::Head;
@@ -38,7 +37,6 @@ pub struct Holder {
     pub epoch: Position,
     /// Has only segments that were written before any successor's claim.
     pub chain: watch::Sender<Chain>,
-    pub backlog: Backlog,
     has_ended: watch::Sender<bool>,
     appends: mpsc::Sender<Append>,
 }
@@ -73,14 +71,13 @@ impl Holder {
 
         let (appends, queue) = mpsc::channel(1024);
         let (chain, has_ended) = (watch::Sender::new(chain), watch::Sender::new(false));
-        let holder =
-            Arc::new(Self { storage, shard, epoch, chain, backlog: Backlog::default(), has_ended, appends });
+        let holder = Arc::new(Self { storage, shard, epoch, chain, has_ended, appends });
         let appender = Appender { holder: holder.clone(), head, ledger, written: 0, migrated: None };
         // An empty segment settles where the predecessor's chain ended, whatever it writes later.
         let (appender, _) = appender.write(Vec::new(), false).await?;
         metrics::counter!("lanternfish_log_takeovers_total").increment(1);
         if head > Position::default() {
-            holder.backlog.expect_resends();
+            holder.storage.backlogs[shard.index()].expect_resends();
         }
         holder.spawn(appender.run(queue));
         Ok(holder)
@@ -89,8 +86,6 @@ impl Holder {
     /// Returns once each batch, or a notice that it was over the quota, is in the bucket exactly once.
     pub async fn append(&self, batches: Vec<Batch>, is_copy: bool) -> Result<Arc<OverQuota>> {
         let (confirm, confirmed) = oneshot::channel();
-        let first_ms = batches.iter().map(|batch| batch.times.first_ms).min();
-        let _pending = first_ms.map(|first_ms| self.backlog.begin_append(first_ms));
         // A copy frees as much as it takes.
         while !is_copy && !self.storage.bucket.has_room_for_logs() && !self.has_ended() {
             report_failure("store_logs", "bucket", &anyhow!("its disk is too full for more logs"));

@@ -5,6 +5,7 @@
 //! merges small segments, and answers reads. [`LogService`] is a control node's part. `journal/logs-in-the-bucket.md` has the reasons.
 
 mod backlog;
+mod backup;
 mod batch;
 mod chain;
 mod compaction;
@@ -22,9 +23,11 @@ mod pruning;
 mod query;
 mod quoted;
 mod reader;
+mod replica;
 mod retention;
 mod router;
 mod rulebook;
+mod scrub;
 mod segment;
 mod service;
 mod shard;
@@ -38,6 +41,7 @@ mod tests;
 mod tuning;
 mod witness;
 
+pub use backup::{LogBackup, SavedLogs};
 pub use limits::{GroupLimits, Limit, TenantLimits};
 pub use page::{LogCursor, LogPage, StoredLine};
 pub use pattern::LogPattern;
@@ -46,3 +50,4 @@ pub use service::LogService;
 pub use shard::Position;
 pub use sink::{LogSink, Registration};
 pub use streams::LogStreamSpan;
+pub use witness::AskOwners;

@@ -38,6 +38,11 @@ pub enum Request {
         source: Source,
         life: u64,
     },
+    /// From a worker, for its [`Replica`](crate::replica::Replica). The payload is a list of batches, or empty.
+    Replicate {
+        /// For each shard, the number before which this life's batches have been stored.
+        stored_until: Vec<u64>,
+    },
 }
 
 /// A log, and the name of a function in it.
@@ -72,7 +77,11 @@ impl Request {
         match self {
             Self::Append { shard, .. } => Some(*shard),
             Self::Page(query) | Self::Streams(query) => Some(Shard::of(query.log)),
-            Self::Heads(_) | Self::Receipts(_) | Self::Printing(_) | Self::Liveness { .. } => None,
+            Self::Heads(_)
+            | Self::Receipts(_)
+            | Self::Printing(_)
+            | Self::Liveness { .. }
+            | Self::Replicate { .. } => None,
         }
     }
 }

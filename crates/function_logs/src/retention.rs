@@ -65,12 +65,15 @@ pub async fn expire(storage: &Storage, shard: Shard) -> Result<()> {
     for directory in Vec::from_iter(directories.filter(|directory| directory.last <= last)) {
         storage.bucket.delete(&directory.key()).await?;
     }
-    let marker = |position| format!("{}/{MARKER_PREFIX}{position}", shard.segments());
-    storage.bucket.put(&marker(last), Bytes::new()).await?;
+    storage.bucket.put(&marker(shard, last), Bytes::new()).await?;
     for older in Vec::from_iter(names().filter_map(parse_marker).filter(|position| *position < last)) {
-        storage.bucket.delete(&marker(older)).await?;
+        storage.bucket.delete(&marker(shard, older)).await?;
     }
     Ok(())
+}
+
+pub fn marker(shard: Shard, position: Position) -> String {
+    format!("{}/{MARKER_PREFIX}{position}", shard.segments())
 }
 
 pub fn parse_marker(name: &str) -> Option<Position> {

@@ -38,6 +38,7 @@ pub struct Router {
 
 pub struct Peer {
     name: String,
+    pub is_on_this_machine: bool,
     pub is_linked: watch::Sender<bool>,
     calls: mpsc::Sender<Call>,
 }
@@ -59,8 +60,12 @@ impl Router {
         let (mut peers, mut links) = (Vec::new(), Vec::new());
         for node in config.topology.with_role(Role::Control) {
             let (calls, queue) = mpsc::channel(64);
-            let peer =
-                Arc::new(Peer { name: node.name.clone(), is_linked: watch::Sender::new(false), calls });
+            let peer = Arc::new(Peer {
+                name: node.name.clone(),
+                is_on_this_machine: node.machine == config.node.machine,
+                is_linked: watch::Sender::new(false),
+                calls,
+            });
             links.extend((node.name != config.node.name).then(|| (peer.clone(), node.address, queue)));
             peers.push(peer);
         }

@@ -6,10 +6,11 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use catalog::Mirror;
+use futures::TryFutureExt;
 use model::{Account, Catalog, LogGroupTag, LogId, Revision};
 use ring::digest::{SHA256, digest};
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::LogQuery;
 use crate::limits::{Rules, TenantLimits};
@@ -42,7 +43,14 @@ impl Rulebook {
             if let Err(error) = self.update(&mut known, &mut trusted_from_ms).await {
                 tracing::debug!("no more log lines expire for now: {error:#}");
             }
-            sleep(RULES_INTERVAL).await;
+            let mut catalogs = self.mirror.subscribe();
+            if let Ok(Ok(_)) =
+                timeout(RULES_INTERVAL, catalogs.wait_for(|it| it.is_being_restored).map_ok(drop)).await
+            {
+                // Old lines are coming, of groups that these rules don't know.
+                self.rules.send_replace(Default::default());
+                _ = catalogs.wait_for(|it| !it.is_being_restored).await;
+            }
         }
     }
 

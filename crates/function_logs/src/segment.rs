@@ -166,15 +166,45 @@ pub struct Fetched {
 impl Fetched {
     /// Checks, decrypts and decompresses a block, the index or the ledger.
     pub fn open(&self, seal: &Seal, part: &Range<u64>) -> Result<Vec<u8>> {
+        let compressed = self.unseal(seal, part)?;
         let open = || {
-            let sealed =
-                self.bytes.get((part.start - self.offset) as usize..(part.end - self.offset) as usize);
-            let compressed =
-                seal.derive(&self.segment.label(part.start)).open("", sealed.context("it is cut short")?)?;
             let size = zstd::zstd_safe::get_frame_content_size(&compressed).ok().flatten();
             anyhow::Ok(zstd::bulk::decompress(&compressed, size.context("it has no size")? as usize)?)
         };
         open().with_context(|| Damage::Corrupt(self.segment.key()))
+    }
+
+    fn unseal(&self, seal: &Seal, part: &Range<u64>) -> Result<Vec<u8>> {
+        let sealed = self.bytes.get((part.start - self.offset) as usize..(part.end - self.offset) as usize);
+        let opened = sealed
+            .context("it is cut short")
+            .and_then(|it| seal.derive(&self.segment.label(part.start)).open("", it));
+        opened.with_context(|| Damage::Corrupt(self.segment.key()))
+    }
+
+    fn blocks(&self, seal: &Seal) -> Result<Vec<Range<u64>>> {
+        let Index(extents) = self.decode(seal, &self.segment.index_range())?;
+        let mut blocks: Vec<_> = extents.into_iter().map(|extent| extent.block).collect();
+        blocks.dedup();
+        Ok(blocks)
+    }
+
+    fn parts(&self, seal: &Seal) -> Result<impl Iterator<Item = Range<u64>>> {
+        Ok(self.blocks(seal)?.into_iter().chain([self.segment.index_range(), self.segment.ledger_range()]))
+    }
+
+    /// For a whole segment.
+    pub fn check(&self, seal: &Seal) -> Result<()> {
+        self.parts(seal)?.try_for_each(|part| self.unseal(seal, &part).map(drop))
+    }
+
+    /// The same whole segment for another cluster. Sealing keeps each part's length, so its name and index stay true.
+    pub fn reseal(&self, old: &Seal, new: &Seal) -> Result<Self> {
+        let mut bytes = Vec::with_capacity(self.bytes.len());
+        for part in self.parts(old)? {
+            bytes.extend(new.derive(&self.segment.label(part.start)).seal("", self.unseal(old, &part)?));
+        }
+        Ok(Self { bytes: bytes.into(), ..*self })
     }
 
     pub fn decode<T: DeserializeOwned>(&self, seal: &Seal, part: &Range<u64>) -> Result<T> {
@@ -183,12 +213,11 @@ impl Fetched {
 
     /// The batches of a whole segment, in its order. One block is open at a time.
     pub fn batches(&self, seal: &Seal) -> Result<impl Iterator<Item = Result<Batch>>> {
-        let Index(extents) = self.decode(seal, &self.segment.index_range())?;
-        let mut blocks: Vec<_> = extents.into_iter().map(|extent| extent.block).collect();
-        blocks.dedup();
-        Ok(blocks.into_iter().flat_map(move |block| match self.decode::<Vec<Batch>>(seal, &block) {
-            Ok(batches) => batches.into_iter().map(Ok).collect(),
-            Err(error) => vec![Err(error)],
+        Ok(self.blocks(seal)?.into_iter().flat_map(move |block| {
+            match self.decode::<Vec<Batch>>(seal, &block) {
+                Ok(batches) => batches.into_iter().map(Ok).collect(),
+                Err(error) => vec![Err(error)],
+            }
         }))
     }
 }

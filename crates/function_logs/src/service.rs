@@ -22,13 +22,14 @@ use wire::Limits;
 use crate::batch::Source;
 use crate::limits::Rules;
 use crate::messages::{FromHolder, Reply, Request, ToHolder};
+use crate::replica::Replica;
 use crate::router::Router;
 use crate::rulebook::{LimitsOf, Rulebook, keep_shards_held};
 use crate::storage::{IsTenants, Storage};
 use crate::store::Store;
-use crate::tuning::{LINK_BYTES, NODE_BYTES, RETRY_INTERVAL, SHARDS, SHIPMENT_BYTES};
+use crate::tuning::{LINK_BYTES, NODE_BYTES, NODE_REPLICA_BYTES, RETRY_INTERVAL, SHARDS, SHIPMENT_BYTES};
 use crate::witness::{AskOwners, LastLeases, Witness, keep_announcing};
-use crate::{LogPage, LogQuery, LogStreamSpan, migration, retention};
+use crate::{LogPage, LogQuery, LogStreamSpan, migration, retention, scrub};
 
 const LIMITS: Limits = Limits { max_buffered_bytes: NODE_BYTES, silence: Duration::from_secs(10) };
 /// They talk to the bucket and keep the ledgers. Compressing and scanning have threads of their own.
@@ -55,7 +56,7 @@ impl LogService {
         bucket: Bucket,
         clock: StoreClock,
         mirror: Mirror,
-        ask_owners: AskOwners,
+        ask_owners: Box<dyn AskOwners>,
         limits_of: LimitsOf,
     ) -> Result<Self> {
         let clock = Box::new(move || clock.now_at_least());
@@ -96,7 +97,8 @@ impl LogService {
         runtime.spawn(migration::run(Servers::connect(config)?, node.clone(), migrated));
         runtime.spawn(retention::remember_horizon(storage.clone(), config.data_dir.join(HORIZON_FILE)));
         runtime.spawn(retention::expire_forever(storage.clone()));
-        let name = config.node.name.clone();
+        let (name, scrubbed) = (config.node.name.clone(), storage.clone());
+        runtime.spawn(bucket::scrub::repeat(&config.settings, move || scrub::check_all(scrubbed.clone())));
         runtime.spawn(async move {
             tokio::join!(storage.heads.keep_exchanging(&name), storage.heads.keep_saving(heads_file))
         });
@@ -180,15 +182,20 @@ impl Node {
     }
 
     async fn accept(self, mut accepted: mpsc::Receiver<wire::Stream>) {
-        let room = Arc::new(Semaphore::new(NODE_BYTES));
+        let [room, replicas_room] = [NODE_BYTES, NODE_REPLICA_BYTES].map(|it| Arc::new(Semaphore::new(it)));
         while let Some(stream) = accepted.recv().await {
-            spawn_local(self.clone().serve_link(stream, room.clone()));
+            let (node, room, mut replica) = (self.clone(), room.clone(), Replica::new(replicas_room.clone()));
+            spawn_local(async move {
+                let source = Source::worker(&stream.peer().name);
+                node.serve_link(stream, room, &mut replica).await;
+                replica.store(node, source).await;
+            });
         }
     }
 
     /// Workers wait for room in turn. What another control node passes on has taken room there, and takes none of the
     /// workers' here, or two full nodes would wait for each other.
-    async fn serve_link(self, stream: wire::Stream, workers_room: Arc<Semaphore>) {
+    async fn serve_link(&self, stream: wire::Stream, workers_room: Arc<Semaphore>, replica: &mut Replica) {
         let worker = (stream.peer().role != Role::Control).then(|| Source::worker(&stream.peer().name));
         let notices = Source::notices_of(&stream.peer().name);
         let address = stream.socket().peer_addr().ok().map(|it| it.ip().to_canonical());
@@ -207,6 +214,11 @@ impl Node {
                     if self.witness.hear(notices, address, std::mem::take(printing), has_heartbeat) {
                         self.witness.save().await;
                     }
+                    sender.send(&FromHolder(number, Reply::Noted));
+                    continue;
+                }
+                (Request::Replicate { stored_until }, Some(_)) => {
+                    replica.update(stored_until, &payload);
                     sender.send(&FromHolder(number, Reply::Noted));
                     continue;
                 }

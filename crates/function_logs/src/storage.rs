@@ -15,6 +15,7 @@ use quick_cache::sync::Cache;
 use tokio::sync::{Semaphore, watch};
 use wire::report_failure;
 
+use crate::backlog::Backlog;
 use crate::directory::Directory;
 use crate::heads::Heads;
 use crate::limits::Rules;
@@ -38,6 +39,7 @@ pub struct Storage {
     pub seal: Seal,
     pub clock: Clock,
     pub heads: Heads,
+    pub backlogs: [Backlog; SHARDS],
     pub is_tenants: IsTenants,
     pub rules: RulesOf,
     pub retention: Duration,
@@ -86,6 +88,7 @@ impl Storage {
             rules,
             retention: Duration::from_hours(settings.log_retention_hours.into()),
             bytes_per_day: settings.log_mb_per_day.saturating_mul(1 << 20),
+            backlogs: Default::default(),
             past_horizons: Default::default(),
             is_cut_off: watch::Sender::new(false),
             merges: Semaphore::new(MERGES_AT_ONCE),

@@ -33,6 +33,24 @@ impl Store {
             self.storage.heads.merge(theirs);
         }
         let Some(shard) = request.shard() else { return Reply::Heads(self.storage.heads.all()) };
+        let batches = match request {
+            &Request::Append { source, .. } => decode(shard, source, payload),
+            _ => Ok(Vec::new()),
+        };
+        let batches = match batches {
+            Ok(batches) => batches,
+            Err(error) => {
+                report_failure("serve_logs", "bucket", &error);
+                return Reply::Failed(error.to_string());
+            }
+        };
+        let mut pending = self.storage.backlogs[shard.index()].begin_append(&batches);
+        let reply = self.serve_shard(shard, request, &batches).await;
+        pending.iter_mut().for_each(|it| it.is_stored = matches!(reply, Reply::Stored(..)));
+        reply
+    }
+
+    async fn serve_shard(&self, shard: Shard, request: &Request, batches: &[Batch]) -> Reply {
         let (limit, if_late) = match request {
             Request::Append { .. } => (APPEND_TIMEOUT, "The bucket is slow or full"),
             _ => (READ_TIMEOUT, "The log could not be read in time. Retry later, or read a shorter range"),
@@ -46,7 +64,7 @@ impl Store {
                         return Reply::Unavailable;
                     }
                 };
-                match attempt(&holder, request, payload).await {
+                match attempt(&holder, request, batches).await {
                     Ok(reply) => return reply,
                     Err(_) if holder.has_ended() => {}
                     Err(_) if *self.storage.is_cut_off.borrow() => return Reply::Unavailable,
@@ -78,32 +96,35 @@ impl Store {
     }
 }
 
-async fn attempt(holder: &Holder, request: &Request, payload: &Bytes) -> Result<Reply> {
+fn decode(shard: Shard, source: Source, payload: &[u8]) -> Result<Vec<Batch>> {
+    let mut batches: Vec<Batch> = postcard::from_bytes(payload)?;
+    for batch in &mut batches {
+        ensure!(batch.is_valid() && Shard::of(batch.log) == shard, "a worker sent a malformed batch");
+        batch.source = source;
+    }
+    Ok(batches)
+}
+
+async fn attempt(holder: &Holder, request: &Request, sent: &[Batch]) -> Result<Reply> {
+    let backlog = &holder.storage.backlogs[holder.shard.index()];
     match request {
         &Request::Append { shard, source } => {
-            let mut batches: Vec<Batch> = postcard::from_bytes(payload)?;
-            for batch in &mut batches {
-                ensure!(batch.is_valid() && Shard::of(batch.log) == shard, "a worker sent a malformed batch");
-                batch.source = source;
-            }
-            let over_quota = holder.append(batches, source == Source::MIGRATION).await?;
+            let over_quota = holder.append(sent.to_vec(), source == Source::MIGRATION).await?;
             // A worker must not learn the ID of any other log.
-            let sent: Vec<Batch> =
-                if over_quota.is_empty() { Vec::new() } else { postcard::from_bytes(payload)? };
-            let functions = sent.into_iter().map(|batch| (batch.log, batch.function));
+            let functions = sent.iter().map(|batch| (batch.log, batch.function.clone()));
             let own = functions.filter(|function| over_quota.contains(function)).collect();
             Ok(Reply::Stored(own, Receipt::new(&holder.storage, shard)))
         }
         Request::Page(query) => {
             // A token gets late lines with a later page.
             if query.cursor.is_none() && query.arrived_since == Position::default() {
-                holder.backlog.catch_up(query.until_ms).await?;
+                backlog.catch_up(query.until_ms).await?;
             }
             holder.check_claim().await?;
             Ok(Reply::Page(page::read(holder, query.clone()).await?.into()))
         }
         Request::Streams(query) => {
-            holder.backlog.catch_up(query.until_ms).await?;
+            backlog.catch_up(query.until_ms).await?;
             holder.check_claim().await?;
             streams::read(holder, query.clone()).await.map(Reply::Streams)
         }

@@ -1,5 +1,6 @@
 //! Control nodes' stores over one folder, without links.
 
+mod backups;
 mod faults;
 mod groups;
 

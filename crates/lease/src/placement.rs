@@ -452,6 +452,10 @@ impl Placement {
         self.owners().map(|owner| owner.status(now)).collect()
     }
 
+    pub fn recent_leases(&self, hosts: &WorkerHosts, within: Duration, now: Time) -> Vec<HostLeases> {
+        self.owners().flat_map(|owner| owner.recent_leases(hosts, within, now)).collect()
+    }
+
     pub fn owned(&self, now: Time) -> Vec<Owned> {
         self.owners().map(|owner| owner.summary(now, self.awake.now)).collect()
     }

@@ -119,6 +119,10 @@ pub async fn control(node: Rc<Node>, stream: Stream) {
                 }
             }
             Query::Status => sender.send(&Answer::Status(node.status())),
+            Query::RecentLeases { ticket, hosts, within } => {
+                let leases = node.step(|placement, now, _| placement.recent_leases(&hosts, within, now));
+                sender.send(&Answer::RecentLeases(ticket, leases));
+            }
             Query::TenantMetrics { ticket, tenant, since } => {
                 if let Some(figures) = node.watches.borrow_mut().figures(tenant, since) {
                     sender.send(&Answer::TenantMetrics(ticket, figures.into()));

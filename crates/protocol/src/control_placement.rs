@@ -1,6 +1,6 @@
 //! The link from a control node to a placement node.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -62,6 +62,34 @@ pub enum Query {
         function: FunctionId,
         version: VersionId,
     },
+    /// Which functions have had leases on these hosts within this time?
+    RecentLeases {
+        ticket: Ticket,
+        hosts: WorkerHosts,
+        within: Duration,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum WorkerHosts {
+    Named(Vec<HostId>),
+    /// For a worker that was added after the control node started.
+    At(IpAddr),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostLeases {
+    pub leases: Vec<LastLease>,
+    /// The owner can't say what was granted earlier.
+    pub known_for: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LastLease {
+    pub tenant: TenantId,
+    pub function: FunctionId,
+    /// How long the owner has known the incarnation that got it, if that is the host's latest.
+    pub incarnation_age: Option<Duration>,
 }
 
 /// A change to an alias that is about to be committed.
@@ -124,7 +152,9 @@ pub enum Answer {
         state: InitCheck,
     },
     /// Addresses from which nodes have linked. They are closed to tenants.
-    Machines(Vec<std::net::IpAddr>),
+    Machines(Vec<IpAddr>),
+    /// For each of the hosts that this node's partitions have.
+    RecentLeases(Ticket, Vec<HostLeases>),
 }
 
 /// How far the start of a version's first sandbox has got. One that fails is tried again, and only its log tells of that.

@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
+use bucket::damage::report_if_corrupt;
 use bytes::Bytes;
 use catalog::seal::Seal;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -16,7 +17,7 @@ use tokio::time::sleep;
 
 use crate::manifest::{Entry, Ledger, Manifest};
 use crate::row::{self, Resolution, Row, Shard};
-use crate::store::{Folder, Snapshot, Store, report_if_corrupt};
+use crate::store::{Folder, Snapshot, Store};
 use crate::table::{Cursor, Table, WholeTable, Writer};
 use crate::tuning::{COMPACTION_INTERVAL, FETCHES_AT_ONCE, INTAKE_PER_ROUND, SHARDS, SMALL_TABLE_BYTES};
 

@@ -16,6 +16,7 @@ mod reconciliation;
 mod recorder;
 mod reporter;
 mod row;
+mod scrub;
 mod service;
 mod slice;
 mod spool;

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use bucket::damage::report_if_corrupt;
 use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use model::TenantId;
@@ -14,7 +15,7 @@ use crate::counts::Counts;
 use crate::manifest::{Entry, Ledger};
 use crate::row::{self, Resolution, Row, Samples, Series, Shard};
 use crate::slice::Slice;
-use crate::store::{Folder, Store, report_if_corrupt};
+use crate::store::{Folder, Store};
 use crate::summary::{Query, Summaries};
 use crate::table::{Index, Table};
 use crate::tuning::{BLOCKS_PER_SLICE, FETCHES_AT_ONCE, MAX_READ_BYTES, READ_ATTEMPTS};

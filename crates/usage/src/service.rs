@@ -48,10 +48,13 @@ impl UsageService {
         let (workers, others) = (names(Role::Worker), names(Role::Frontend).chain(names(Role::Dispatcher)));
         let reporters =
             Arc::new(Reporters { workers: workers.collect(), others: others.collect(), lease_ages });
-        let workers = reporters.workers.clone();
+        let (workers, scrubbed) = (reporters.workers.clone(), store.clone());
+        let scrub =
+            bucket::scrub::repeat(&config.settings, move || crate::scrub::check_all(scrubbed.clone()));
         std::thread::Builder::new().name("usage".into()).spawn(move || {
             wire::event_loop().expect("a new thread can have an event loop").block_on(async {
                 spawn_local(compaction);
+                spawn_local(scrub);
                 let intake = Intake::start(&shared);
                 spawn_local(expect_workers(shared.clone(), intake.clone(), workers));
                 while let Some(stream) = accepted.recv().await {

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
+use bucket::damage::report_if_corrupt;
 use bucket::{Bucket, Damage};
 use bytes::Bytes;
 use catalog::seal::Seal;
@@ -247,11 +248,6 @@ impl Store {
         let store = self.clone();
         bucket::heaps::compute(move || work(&store.seal)).await
     }
-}
-
-/// A missing object is another matter: compaction may have deleted it under a read.
-pub fn report_if_corrupt(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(Damage::Corrupt(_))) && bucket::damage::report(error)
 }
 
 #[derive(Clone)]

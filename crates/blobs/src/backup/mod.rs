@@ -1,10 +1,11 @@
-//! Backups of tenants, their keys, functions, code and history, and of added runtimes. Queued events and logs are left out.
+//! Backups of tenants, their keys, functions, code, history and logs, and of added runtimes. Queued events are left out.
 //!
 //! A backup is a zip that has etcd's records as of one revision, still sealed. The uploads that they name
 //! are in a [`CodeFolder`], or, up to release 0.1, in the zip itself. Bytecode is left out, and compiled again after a restore.
 
 mod code_folder;
 mod origin;
+pub mod retentions;
 pub mod revocations;
 
 use std::cell::RefCell;
@@ -16,11 +17,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use bucket::Bucket;
 use bytes::Bytes;
 use catalog::layout::Key;
 use catalog::seal::Seal;
 use catalog::versions::{Detail, Group};
 use catalog::{Change, Etcd, layout};
+use function_logs::{LogBackup, SavedLogs};
 use futures::{StreamExt, TryStreamExt, stream};
 use model::*;
 use usage::HistoryBackup;
@@ -44,6 +47,8 @@ const ORIGIN_FILE: &str = "origin.json";
 const RESTORED_PATH: &str = "restored";
 /// Backups of release 0.1 lack it.
 const HISTORY_FILE: &str = "history";
+/// Backups up to release 0.3 lack it.
+const LOGS_FILE: &str = "logs.json";
 /// Well within what etcd takes in one transaction.
 const RECORDS_PER_WRITE: usize = 100;
 const BYTES_PER_WRITE: usize = 512 << 10;
@@ -51,12 +56,21 @@ const BYTES_PER_WRITE: usize = 512 << 10;
 /// Sealed values, by key.
 type Records = BTreeMap<String, Vec<u8>>;
 
+/// Which of the parts that may be left out are wanted.
+#[derive(Clone, Copy)]
+pub struct Parts {
+    pub history: bool,
+    pub logs: bool,
+}
+
 pub struct Saved {
     pub catalog: Catalog,
     /// How many zips the folder lacked.
     pub copied: usize,
     /// The objects of history that the bucket has lost or damaged.
     pub left_out: Vec<String>,
+    /// The same for logs.
+    pub logs_left_out: Vec<String>,
 }
 
 /// The cluster serves meanwhile.
@@ -64,15 +78,13 @@ pub async fn save(
     config: &NodeConfig,
     file: impl Write + Seek,
     folder: &CodeFolder,
-    with_history: bool,
+    parts: Parts,
 ) -> Result<Saved> {
     let (etcd, store) = (Etcd::connect(config).await?, CodeStore::connect(config)?);
+    let noted = revocations::note_backup(store.bucket()?, &etcd).await;
     let (records, catalog) = read_all(&etcd).await?;
     ensure!(!catalog.is_being_restored, "a restore of this cluster has not finished");
-    // A full bucket must not stop a backup.
-    if let Err(error) = revocations::note_backup(store.bucket()?).await {
-        wire::report_failure("record_revocations", "bucket", &error);
-    }
+    noted.context("neither the bucket nor etcd takes a note of this backup, so its restore could bring back revoked keys")?;
     let mut archive = ZipWriter::new(file);
     let text: BTreeMap<_, _> =
         records.iter().map(|(key, value)| (key, BASE64_STANDARD.encode(value))).collect();
@@ -88,15 +100,24 @@ pub async fn save(
     let copied = folder.fill(&store, catalog.uploads().collect()).await;
     let copied = copied.with_context(|| format!("copying code to {}", folder.0.display()))?;
     let mut left_out = Vec::new();
-    if with_history {
+    if parts.history {
         let history = HistoryBackup::new(config, &folder.0)?.save_what_is_sound().await;
         let manifests;
         (manifests, left_out) = history.context("copying history, which --without-history leaves out")?;
         archive.start_file(HISTORY_FILE, SimpleFileOptions::default())?;
         archive.write_all(&manifests)?;
     }
+    let mut logs_left_out = Vec::new();
+    if parts.logs {
+        let saved;
+        let logs = LogBackup::new(store.bucket()?.clone(), Seal::load(&config.credentials_dir)?, &folder.0);
+        (saved, logs_left_out) =
+            logs.save().await.context("copying logs, which --without-logs leaves out")?;
+        archive.start_file(LOGS_FILE, SimpleFileOptions::default())?;
+        archive.write_all(&serde_json::to_vec(&saved)?)?;
+    }
     archive.finish()?;
-    Ok(Saved { catalog, copied, left_out })
+    Ok(Saved { catalog, copied, left_out, logs_left_out })
 }
 
 /// Reads the records in a backup of this cluster as [`restore`] would, and fails wherever that would.
@@ -106,7 +127,13 @@ pub fn verify(config: &NodeConfig, file: impl Read + Seek) -> Result<()> {
 
 /// What a backup held.
 pub enum Restored {
-    Now(Catalog),
+    Now {
+        catalog: Catalog,
+        /// False if the backup has none, or some could not be restored.
+        has_logs: bool,
+        /// How many log groups got the longer retention that they had after the backup.
+        lengthened: usize,
+    },
     /// The same restore had finished before, so nothing was changed.
     Earlier(Catalog),
 }
@@ -120,7 +147,7 @@ pub async fn restore(
     old_seal_key: &Path,
     old_prefix: &str,
     operator: &KeyPair,
-    with_history: bool,
+    parts: Parts,
 ) -> Result<Restored> {
     let mut archive = ZipArchive::new(file).context("this is not a backup")?;
     let origin =
@@ -145,7 +172,13 @@ pub async fn restore(
 
     let (etcd, store) = (Etcd::connect(config).await?, CodeStore::connect(config)?);
     let history = HistoryBackup::new(config, &folder.0)?;
-    let manifests = if with_history { read_optional(&mut archive, HISTORY_FILE)? } else { None };
+    let manifests = if parts.history { read_optional(&mut archive, HISTORY_FILE)? } else { None };
+    let saved_logs =
+        read_optional(&mut archive, LOGS_FILE)?.map(|json| serde_json::from_slice::<SavedLogs>(&json));
+    let (has_logs, saved_logs) = (saved_logs.is_some(), saved_logs.transpose()?.unwrap_or_default());
+    let old_bucket = old_bucket(config, old_prefix)?;
+    let logs = LogBackup::new(store.bucket()?.clone(), Seal::load(&config.credentials_dir)?, &folder.0);
+    let old_logs = LogBackup::new(old_bucket.clone(), Seal::from_file(old_seal_key)?, &folder.0);
     let restored_key = layout::with_checksum(RESTORED_PATH);
     let identity = serde_json::to_vec(&(fingerprint(&records), manifests.as_deref().map(crc32c::crc32c)))?;
     let (present, catalog) = read_all(&etcd).await?;
@@ -166,7 +199,12 @@ pub async fn restore(
             "the backup's history can't be restored; if files are missing give their folder with --code, or else pass --without-history",
         )?;
     }
-    revocations::inherit(config, store.bucket()?, old_prefix)
+    if parts.logs {
+        logs.check(&saved_logs, &old_logs).await.context(
+            "the backup's logs can't be restored; if files are missing give their folder with --code, or else pass --without-logs",
+        )?;
+    }
+    revocations::inherit(store.bucket()?, &old_bucket)
         .await
         .context("reading which keys the saved cluster has revoked")?;
     let mut restore = Restore::begin(&etcd, &records).await?;
@@ -175,6 +213,8 @@ pub async fn restore(
     if let Some(manifests) = &manifests {
         history.restore(manifests, &old_seal).await.context("restoring history")?;
     }
+    let has_logs =
+        parts.logs && logs.restore(&saved_logs, &old_logs).await.context("restoring logs")? && has_logs;
 
     let (present, catalog) = read_all(&etcd).await?;
     // A runtime that has been added to this cluster stays as it is.
@@ -209,13 +249,25 @@ pub async fn restore(
     restore.write().await?;
     // From now on the marks keep a control node from entering a revoked key from its `operator.json`. One that runs
     // has done so already.
-    for id in read_all(&etcd).await?.1.keys.keys().filter(|id| is_revoked(&records, id)) {
+    let catalog = read_all(&etcd).await?.1;
+    for id in catalog.keys.keys().filter(|id| is_revoked(&records, id)) {
         restore.next.set_access_key(id, None);
     }
     restore.write().await?;
+    let hours = config.settings.log_retention_hours;
+    let lengthened = retentions::lengthen(&etcd, &catalog, &old_bucket, &old_seal, hours).await?;
     inheritance::forget(store.bucket()?).await?;
     restore.finish(&restored_key, identity).await?;
-    Ok(Restored::Now(saved))
+    Ok(Restored::Now { catalog: saved, has_logs, lengthened })
+}
+
+/// The saved cluster's place in this cluster's store, or else this cluster's own.
+fn old_bucket(config: &NodeConfig, old_prefix: &str) -> Result<Bucket> {
+    let mut old = config.clone();
+    if config.settings.bucket.shared_folder.as_ref().is_none_or(|shared| shared.join(old_prefix).exists()) {
+        old.settings.bucket.prefix = old_prefix.into();
+    }
+    Bucket::open(&old)
 }
 
 /// Access keys and domains go last, so that nobody sees half of a tenant's functions.

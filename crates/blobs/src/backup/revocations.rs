@@ -7,11 +7,12 @@ use std::time::Duration;
 use anyhow::Result;
 use bucket::Bucket;
 use bytes::Bytes;
-use catalog::Mirror;
+use catalog::{Etcd, Mirror};
 use futures::TryFutureExt;
 use imbl::ordmap::DiffItem;
-use model::{AccessKey, Catalog, MAX_CLOCK_SKEW_MS, NodeConfig, Principal};
+use model::{AccessKey, Catalog, MAX_CLOCK_SKEW_MS, Principal};
 use tokio::sync::watch;
+use tokio::time::timeout;
 use wire::{report_failure, unix_ms};
 
 /// Beneath it is an empty object for each key, named by its ID.
@@ -27,7 +28,7 @@ const UNRECORDED_FILE: &str = "unrecorded-revocations";
 type Revoked = BTreeMap<String, u64>;
 
 /// For a control node. A revocation does not wait for this, since it must work while the bucket is down.
-pub async fn keep_recording(bucket: Bucket, mirror: Mirror, data_dir: PathBuf) {
+pub async fn keep_recording(bucket: Bucket, etcd: Etcd, mirror: Mirror, data_dir: PathBuf) {
     let (started_ms, file) = (unix_ms(), data_dir.join(UNRECORDED_FILE));
     let saved = serde_json::from_slice(&std::fs::read(&file).unwrap_or_default());
     let unrecorded = watch::Sender::<Revoked>::new(saved.unwrap_or_default());
@@ -58,7 +59,7 @@ pub async fn keep_recording(bucket: Bucket, mirror: Mirror, data_dir: PathBuf) {
         while let Ok(keys) =
             unrecorded.subscribe().wait_for(|it| !it.is_empty()).map_ok(|it| it.clone()).await
         {
-            match record(&bucket, &keys, started_ms).await {
+            match record(&bucket, &etcd, &keys, started_ms).await {
                 Ok(()) => unrecorded.send_modify(|all| all.retain(|id, _| !keys.contains_key(id))),
                 Err(error) => {
                     report_failure("record_revocations", "bucket", &error);
@@ -85,9 +86,16 @@ fn has_holder(catalog: &Catalog, key: &AccessKey) -> bool {
 
 /// A key that is newer than every backup is in none, so churning keys fills no bucket. Releases up to 0.3 note no backups,
 /// but took them before this node started.
-async fn record(bucket: &Bucket, gone: &Revoked, started_ms: u64) -> Result<()> {
+async fn record(bucket: &Bucket, etcd: &Etcd, gone: &Revoked, started_ms: u64) -> Result<()> {
+    let noted = names(bucket, BACKUPS).await?;
+    // If etcd can't say, a backup may just have been taken.
+    let in_etcd = timeout(RETRY_INTERVAL, etcd.backup_time())
+        .await
+        .ok()
+        .and_then(Result::ok)
+        .unwrap_or(Some(unix_ms()));
     let last_backup_ms =
-        names(bucket, BACKUPS).await?.iter().filter_map(|it| it.parse().ok()).fold(started_ms, u64::max);
+        noted.iter().filter_map(|it| it.parse().ok()).chain(in_etcd).fold(started_ms, u64::max);
     for (id, &created_ms) in gone {
         if created_ms <= last_backup_ms + MAX_CLOCK_SKEW_MS {
             add(bucket, REVOKED, id.clone()).await?;
@@ -96,18 +104,14 @@ async fn record(bucket: &Bucket, gone: &Revoked, started_ms: u64) -> Result<()> 
     Ok(())
 }
 
-pub(super) async fn note_backup(bucket: &Bucket) -> Result<()> {
-    add(bucket, BACKUPS, unix_ms().to_string()).await
+/// A backup must be possible while either of the two is full.
+pub(super) async fn note_backup(bucket: &Bucket, etcd: &Etcd) -> Result<()> {
+    add(bucket, BACKUPS, unix_ms().to_string()).or_else(|_| etcd.put_backup_time(unix_ms())).await
 }
 
 /// Copies the record of a cluster that had another prefix in the same bucket, if there was one.
-pub(super) async fn inherit(config: &NodeConfig, bucket: &Bucket, old_prefix: &str) -> Result<()> {
-    let mut old = config.clone();
-    old.settings.bucket.prefix = old_prefix.into();
-    if config.settings.bucket.shared_folder.as_ref().is_some_and(|shared| !shared.join(old_prefix).exists()) {
-        return Ok(());
-    }
-    for id in revoked_keys(&Bucket::open(&old)?).await?.difference(&revoked_keys(bucket).await?) {
+pub(super) async fn inherit(bucket: &Bucket, old: &Bucket) -> Result<()> {
+    for id in revoked_keys(old).await?.difference(&revoked_keys(bucket).await?) {
         add(bucket, REVOKED, id.clone()).await?;
     }
     Ok(())

@@ -6,7 +6,7 @@ use std::io::{BufReader, BufWriter};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use blobs::backup::{CodeFolder, Restored, Saved};
+use blobs::backup::{CodeFolder, Parts, Restored, Saved};
 use clap::Args;
 use model::Catalog;
 
@@ -22,6 +22,9 @@ pub struct Backup {
     /// Leave out history and usage, as when the bucket has lost part of them
     #[arg(long)]
     without_history: bool,
+    /// Leave out logs, as when there is no room for them
+    #[arg(long)]
+    without_logs: bool,
     #[command(flatten)]
     code: CodeOption,
     #[command(flatten)]
@@ -38,8 +41,13 @@ impl Backup {
             .with_context(|| format!("writing in {}", folder.display()))?;
         let mut writer = BufWriter::new(draft.as_file());
         let code = self.code.beside(&self.file);
-        let Saved { catalog: saved, copied, left_out } =
-            blobs::backup::save(&config, &mut writer, &code, !self.without_history).await?;
+        let Saved { catalog: saved, copied, left_out, logs_left_out } = blobs::backup::save(
+            &config,
+            &mut writer,
+            &code,
+            Parts { history: !self.without_history, logs: !self.without_logs },
+        )
+        .await?;
         writer.into_inner().map_err(|error| error.into_error())?.sync_all()?;
         blobs::backup::verify(&config, BufReader::new(draft.reopen()?)).context("reading the backup back")?;
         draft.persist(&path)?;
@@ -50,6 +58,13 @@ impl Backup {
                 "Warning: {key} is damaged or lost in the bucket, so the backup's history lacks its counts."
             );
         }
+        for key in logs_left_out {
+            say!("Warning: {key} is damaged in the bucket, so the backup's logs lack its lines.");
+        }
+        say!(
+            "A backup has no queued events{}.",
+            if self.without_logs { ", and this one has no logs" } else { "" }
+        );
         say!("Copied {copied} new zip(s) to {}.", code.0.display());
         say!(
             "Restoring takes that file, that folder and {}; keep a copy of the key elsewhere.",
@@ -69,6 +84,9 @@ pub struct Restore {
     /// Leave out history and usage, as when their files are lost
     #[arg(long)]
     without_history: bool,
+    /// Leave out logs, as when their files are lost
+    #[arg(long)]
+    without_logs: bool,
     #[command(flatten)]
     code: CodeOption,
     #[command(flatten)]
@@ -90,11 +108,26 @@ impl Restore {
             &seal_key,
             &plan::bucket::prefix_for(&seal_key)?,
             &operator,
-            !self.without_history,
+            Parts { history: !self.without_history, logs: !self.without_logs },
         )
         .await?;
         match restored {
-            Restored::Now(saved) => say!("Restored {}.", contents(&saved)),
+            Restored::Now { catalog, has_logs, lengthened } => {
+                say!("Restored {}.", contents(&catalog));
+                say!(
+                    "A backup has no queued events, so those that went with the stores' disks will not run."
+                );
+                if !has_logs {
+                    say!(
+                        "Warning: logs may be missing, unless the bucket still has them. They were left out, or it has another cluster's."
+                    );
+                }
+                if lengthened > 0 {
+                    say!(
+                        "{lengthened} log group(s) keep the longer retention that they were given after the backup."
+                    );
+                }
+            }
             Restored::Earlier(saved) => say!(
                 "This backup's {} had been restored here already. Nothing was changed, so all changes since then stay.",
                 contents(&saved)
@@ -106,7 +139,7 @@ impl Restore {
 
 #[derive(Args)]
 struct CodeOption {
-    /// The folder of code and history, which backups share [default: lanternfish-code, beside the file]
+    /// The folder of code, history and logs, which backups share [default: lanternfish-code, beside the file]
     #[arg(long, value_name = "DIR")]
     code: Option<PathBuf>,
 }

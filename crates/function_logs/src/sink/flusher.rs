@@ -8,6 +8,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Shared;
 use super::queue::Group;
+use super::replicator::Replicator;
 use crate::batch::{Source, shipments};
 use crate::ledger::OverQuota;
 use crate::messages::{Reply, Request};
@@ -25,13 +26,15 @@ pub(super) struct Flusher {
 }
 
 impl Flusher {
-    pub async fn run(self) {
+    pub async fn run(self, mut replicator: Option<Replicator>) {
         let flush_now = self.shared.lock().queues[self.queue].flush_now.clone();
         let interval = self.shared.lock().queues[self.queue].policy.flush_interval;
         loop {
             _ = timeout(interval, flush_now.notified()).await;
+            let queue = &mut self.shared.lock().queues[self.queue];
+            replicator.iter_mut().for_each(|replicator| replicator.replicate(queue));
             for shard in Shard::all() {
-                if let Some(group) = self.shared.lock().queues[self.queue].begin_sending(shard) {
+                if let Some(group) = queue.begin_sending(shard) {
                     spawn_local(self.clone().send(shard, group));
                 }
             }

@@ -1,12 +1,14 @@
 //! The way out of a worker for its functions' logs.
 //!
-//! Lines wait here, and in a write-ahead log, until a control node has confirmed them. The reports of runs that print nothing
-//! have a queue of their own, which is flushed seldom and keeps only so many of each function's, so that such runs cost almost nothing.
+//! Lines wait here, in a write-ahead log and in a [replica](crate::replica), until a control node has confirmed them. The reports of
+//! runs that print nothing have a queue of their own, which is flushed seldom and keeps only so many of each function's, so that such
+//! runs cost almost nothing.
 
 mod draft;
 mod flusher;
 mod printing;
 mod queue;
+mod replicator;
 mod wal;
 mod wal_writer;
 
@@ -25,6 +27,7 @@ use self::flusher::Flusher;
 use self::printing::PrintingList;
 pub use self::printing::Registration;
 use self::queue::{LINES, Queue, ROUTINE_REPORTS};
+use self::replicator::Replicator;
 use self::wal::{Contents, Wal};
 use self::wal_writer::{Unsaved, keep_syncing, keep_writing, report};
 use crate::batch::Source;
@@ -59,11 +62,12 @@ impl LogSink {
         let (shared, folder, source) =
             (sink.0.clone(), wal.folder.clone(), Source::worker(&config.node.name));
         Router::start(config, sink.0.receipts.clone(), async move |router| {
-            let flush =
-                |queue| Flusher { router: router.clone(), source, shared: shared.clone(), queue }.run();
+            let flush = |queue, replicator| {
+                Flusher { router: router.clone(), source, shared: shared.clone(), queue }.run(replicator)
+            };
             tokio::join!(
-                flush(0),
-                flush(1),
+                flush(0, Some(Replicator::new(&router))),
+                flush(1, None),
                 keep_syncing(shared.clone(), folder),
                 shared.keep_listing(&router),
                 shared.keep_saving_receipts()

@@ -13,10 +13,10 @@ use super::draft::{Draft, Drafts, weight};
 use crate::batch::Batch;
 use crate::ledger::{MAX_SPANS_PER_SOURCE, OverQuota};
 use crate::shard::Shard;
-use crate::tuning::{BATCH_BYTES, SHARDS, SHIPMENT_BYTES};
+use crate::tuning::{BATCH_BYTES, MAX_REPLICATED_BATCHES, SHARDS, SHIPMENT_BYTES};
 
 pub const LINES: Policy =
-    Policy { flush_interval: Duration::from_millis(100), max_entries_per_function: usize::MAX };
+    Policy { flush_interval: Duration::from_millis(50), max_entries_per_function: usize::MAX };
 pub const ROUTINE_REPORTS: Policy =
     Policy { flush_interval: Duration::from_secs(5), max_entries_per_function: 500 };
 /// What may wait in a worker, for one tenant and for all. Lines beyond it are dropped.
@@ -54,6 +54,9 @@ struct Lane {
     /// The `since` of the group that is being sent. The next waits until that is confirmed, which keeps lines in order.
     sending_since: Option<Instant>,
     next_number: u64,
+    /// Earlier batches take no more lines, since a replica may have them.
+    closed_until: u64,
+    replicated_until: u64,
     confirmed: Range<u64>,
 }
 
@@ -102,7 +105,7 @@ impl Queue {
     }
 
     pub fn push(&mut self, log: LogId, name: &str, line: LogEntry, now: Instant) -> Admission {
-        let Lane { waiting, next_number, .. } = &mut self.lanes[Shard::of(log).index()];
+        let Lane { waiting, next_number, closed_until, .. } = &mut self.lanes[Shard::of(log).index()];
         waiting.since.get_or_insert(now);
         let tenant = waiting.tenants.entry(log).or_default();
         let function = match tenant.functions.get_mut(name) {
@@ -121,7 +124,8 @@ impl Queue {
             }
         }
         let bytes = if is_kept { weight(&line) } else { 0 };
-        let (number, room) = function.last_batch.filter(|(_, room)| bytes <= *room).unwrap_or_else(|| {
+        let open = function.last_batch.filter(|(number, room)| number >= closed_until && bytes <= *room);
+        let (number, room) = open.unwrap_or_else(|| {
             *next_number += 1;
             (*next_number - 1, BATCH_BYTES)
         });
@@ -141,6 +145,21 @@ impl Queue {
         waiting.tenants.entry(draft.log).or_default().bytes += bytes;
         waiting.drafts.insert(number, draft);
         self.bytes += bytes;
+    }
+
+    /// Gives this life's waiting batches that the replica lacks.
+    pub fn close_and_copy_batches(&mut self) -> Vec<(u64, Draft)> {
+        let mut copies = Vec::new();
+        for lane in self.lanes.iter_mut().filter(|lane| lane.waiting.drafts.len() < MAX_REPLICATED_BATCHES) {
+            let new = lane.replicated_until.max(lane.confirmed.end)..lane.next_number;
+            copies.extend(lane.waiting.drafts.range(new).map(|(number, draft)| (*number, draft.clone())));
+            (lane.closed_until, lane.replicated_until) = (lane.next_number, lane.next_number);
+        }
+        copies
+    }
+
+    pub fn forget_replica(&mut self) {
+        self.lanes.iter_mut().for_each(|lane| lane.replicated_until = 0);
     }
 
     pub fn begin_sending(&mut self, shard: Shard) -> Option<Group> {
@@ -253,6 +272,22 @@ mod tests {
         let (notice, kept) = flood.split_last().unwrap();
         let count = format!(" {} lines were dropped", 100 - kept.len());
         assert!(notice.clone().into_lines()[0].message.contains(&count));
+    }
+
+    #[test]
+    fn a_batch_never_changes_once_it_has_been_copied() {
+        let (mut queue, now, mut copies) = (Queue::new(LINES, 8 << 20), Instant::now(), Vec::new());
+        for text in ["one", "two"] {
+            queue.push(LogId(1), "sample", line(0, text), now);
+            copies
+                .extend(queue.close_and_copy_batches().into_iter().map(|(number, it)| it.into_batch(number)));
+        }
+        queue.forget_replica();
+        assert_eq!(queue.close_and_copy_batches().len(), 2);
+
+        queue.push(LogId(1), "sample", line(0, "three"), now);
+
+        assert_eq!(take(&mut queue, LogId(1), now)[..2], copies);
     }
 
     #[test]

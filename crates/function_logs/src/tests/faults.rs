@@ -81,6 +81,25 @@ async fn confirmed_lines_are_read_once_whichever_call_goes_wrong() {
     stream::iter(cases.enumerate()).for_each_concurrent(32, check).await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn migrated_lines_that_each_server_gives_are_read_once_whichever_call_goes_wrong() {
+    let check = async |(fault, bad_call)| {
+        let (cluster, calls) = (Cluster::new(), AtomicUsize::new(0));
+        let faulty = cluster.faulty_node(move |_| (calls.fetch_add(1, Relaxed) == bad_call).then_some(fault));
+        let batches = ["0", "1", "2"].map(|text| cluster.batch(LOG, "sample", &[line(1, text)]));
+        // Each server missed one batch, and each is drained through another holder than the last.
+        for (node, has) in [(&faulty, [0, 1]), (&cluster.node(), [1, 2]), (&faulty, [2, 0])] {
+            for number in has {
+                send_from(Source::MIGRATION, node, &batches[number]).await;
+            }
+        }
+
+        assert_eq!(read(&cluster.node(), all()).await, ["0", "1", "2"], "{fault:?} at call {bad_call}");
+    };
+    let cases = Fault::ALL.into_iter().flat_map(|fault| (0..CALLS).map(move |call| (fault, call)));
+    stream::iter(cases).for_each_concurrent(32, check).await;
+}
+
 #[tokio::test]
 async fn an_expiry_whose_marker_was_refused_is_no_loss_under_a_longer_retention() {
     let mut cluster = Cluster::new();

@@ -43,8 +43,8 @@ pub async fn keep_announcing(node: Node, mirror: Mirror, leases: LastLeases) {
     for tick in 0.. {
         sleep(WITNESS_TICK).await;
         leases.look_up(&node.witness, node.witness.overdue(tick)).await;
-        let due =
-            stream::iter(node.witness.tick()).map(|(source, life)| announce(node.clone(), source, life));
+        let due = stream::iter(node.witness.tick())
+            .map(|(source, life)| announce(&node, &mirror, &leases, source, life));
         let unlisted = due.buffered(LOSSES_AT_ONCE).collect::<Vec<_>>().await;
         silences.announce(&node, &mirror, unlisted.into_iter().flatten().collect()).await;
         announce_missed_segments(&node, &mirror).await;
@@ -53,11 +53,20 @@ pub async fn keep_announcing(node: Node, mirror: Mirror, leases: LastLeases) {
 }
 
 /// Gives back a life that is lost, and whose whole list no node has.
-async fn announce(node: Node, source: Source, life: Life) -> Option<(Source, Life)> {
+async fn announce(
+    node: &Node,
+    mirror: &Mirror,
+    leases: &LastLeases,
+    source: Source,
+    mut life: Life,
+) -> Option<(Source, Life)> {
     let replies = node.router.call_all(&Request::Liveness { source, life: life.id }).await;
-    if life.has_returned() || node.witness.confirm(source, &life, &replies) {
+    if life.has_returned()
+        || node.witness.confirm(source, &life, &replies)
+            && leases.complete_list(&node.witness, source, &mut life, &mirror.catalog()).await
+    {
         let Some(notices) = life.notices((node.store.storage.clock)()) else { return Some((source, life)) };
-        if notices.store(&node, source).await {
+        if notices.store(node, source).await {
             node.witness.mark_announced(source, &life);
         }
     }

@@ -4,7 +4,7 @@
 //! control node, by messages that don't wait for the bucket. Any of them may write the notices, and the ledger keeps one of each.
 //!
 //! Those lists are only in memory, and a worker that is cut off goes on starting functions. So a control node saves which workers
-//! are running, and asks the owners whether a silent one still gets leases. If no node has a whole list, [`everyone`] is told.
+//! are running, and asks the owners for whom a silent one has had leases. If no node has a whole list, [`everyone`] is told.
 
 mod announce;
 mod everyone;
@@ -47,6 +47,10 @@ struct Life {
     address: Option<IpAddr>,
     /// `None` if this node has not heard from it since it restarted.
     listed_ms: Option<u64>,
+    /// The same by this node's clock.
+    heard_ms: u64,
+    first_heard_ms: u64,
+    unanswered_lookups: u32,
     functions: BTreeSet<FunctionLog>,
     /// Its latest lease, as far as the owners were asked.
     leased_ms: u64,
@@ -122,7 +126,7 @@ impl Witness {
             }
             lives.iter_mut().for_each(|life| life.is_replaced = true);
             lives.drain(..lives.len().saturating_sub(MAX_LIVES - 1));
-            lives.push_back(Life { id, has_heartbeat, ..Life::default() });
+            lives.push_back(Life { id, has_heartbeat, first_heard_ms: wire::unix_ms(), ..Life::default() });
         }
         let Some(life) = lives.iter_mut().find(|life| life.id == id && life.listed_ms <= listed_ms) else {
             return false;
@@ -132,7 +136,7 @@ impl Witness {
         }
         (life.listed_ms, life.silent_ticks, life.is_settled) = (listed_ms, 0, stopped_life == Some(id));
         (life.is_replaced, life.is_announced, life.is_back) = (false, false, true);
-        life.address = address;
+        (life.address, life.heard_ms, life.unanswered_lookups) = (address, wire::unix_ms(), 0);
         extend(&mut life.functions, functions);
         is_new || life.is_settled
     }

@@ -201,7 +201,7 @@ impl Owner {
         }
         let previous = self.seats.set(id, lease.serial, State::Leased(run));
         assert!(!matches!(previous, State::Leased(_)), "seat {id:?} was leased twice");
-        self.members[id.member()].last_lease = Some(context.now);
+        self.members[id.member()].note_lease(claim, context.now);
         self.leases_granted += 1;
         Ok(grant)
     }

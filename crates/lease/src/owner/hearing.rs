@@ -131,6 +131,7 @@ impl Owner {
         let known = member.incarnation.replace(from.incarnation);
         if known != Some(from.incarnation) {
             member.incarnation_since = context.now;
+            member.recent_leases.known_since.get_or_insert(context.now);
             if known.is_some() || from.epoch.is_none() {
                 member.lose_track();
             }

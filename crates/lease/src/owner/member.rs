@@ -7,6 +7,7 @@ use model::{HostId, HostOrder, ZoneId};
 use protocol::{Capacity, DemandLevels, Heartbeat, Incarnation, SeatNumber, Serial};
 
 use super::host_clock::HostClock;
+use super::recent_leases::RecentLeases;
 use crate::Time;
 use crate::placement::Context;
 use crate::tuning::STRANDED_AFTER;
@@ -63,6 +64,7 @@ pub struct Member {
     pub next_standby_build: Time,
     pub stopping_since: Option<Time>,
     pub last_lease: Option<Time>,
+    pub recent_leases: RecentLeases,
     pub clock: HostClock,
     /// The seats that its last sweep proposed for eviction, the best first. One whose serial has risen has been used since.
     pub victims: Vec<(SeatNumber, Serial)>,
@@ -102,6 +104,7 @@ impl Member {
             next_standby_build: Time(0),
             stopping_since: None,
             last_lease: None,
+            recent_leases: RecentLeases::default(),
             clock: HostClock::default(),
             victims: Vec::new(),
             missed_rounds: 0,

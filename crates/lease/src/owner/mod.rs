@@ -23,6 +23,7 @@ mod member;
 mod moving;
 mod prewarm;
 mod provisioning;
+mod recent_leases;
 mod recording;
 mod recount;
 mod roster;

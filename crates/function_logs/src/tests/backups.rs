@@ -1,0 +1,100 @@
+//! Saving and restoring logs.
+
+use std::sync::atomic::AtomicUsize;
+
+use futures::{StreamExt, stream};
+
+use super::*;
+use crate::{LogBackup, SavedLogs};
+
+impl Cluster {
+    fn backup(&self, folder: &tempfile::TempDir, fault: Option<(Fault, usize)>) -> LogBackup {
+        let calls = AtomicUsize::new(0);
+        let bucket = Bucket::folder(self.folder.path()).unwrap().with_faults(move |operation| {
+            let (fault, bad_call) = fault.filter(|_| operation != "list")?;
+            (calls.fetch_add(1, Relaxed) == bad_call).then_some(fault)
+        });
+        LogBackup::new(bucket, Seal::load(self.folder.path()).unwrap(), folder.path())
+    }
+
+    /// `old` is in another store, so only its key is of use.
+    async fn restore(
+        &self,
+        old: &Self,
+        folder: &tempfile::TempDir,
+        saved: &SavedLogs,
+        fault: Option<(Fault, usize)>,
+    ) -> bool {
+        let bucket = Bucket::folder(self.folder.path()).unwrap();
+        let old = LogBackup::new(bucket, Seal::load(old.folder.path()).unwrap(), folder.path());
+        let backup = self.backup(folder, fault);
+        loop {
+            if let Ok(is_whole) = backup.restore(saved, &old).await {
+                return is_whole;
+            }
+        }
+    }
+
+    async fn with_lines(texts: &[&str]) -> Self {
+        let cluster = Self::new();
+        let node = cluster.node();
+        for (time, text) in (1..).zip(texts) {
+            cluster.print(&node, time, text).await;
+        }
+        node.holder(Shard::of(LOG)).await.unwrap().end();
+        cluster
+    }
+}
+
+#[tokio::test]
+async fn a_backup_and_a_restore_that_succeed_have_each_line_once_whichever_call_goes_wrong() {
+    let old = Cluster::with_lines(&["one", "two"]).await;
+    let check = async |fault| {
+        let (folder, new) = (tempfile::tempdir().unwrap(), Cluster::new());
+        let backup = old.backup(&folder, Some(fault));
+        let (saved, left_out) = match backup.save().await {
+            Ok(saved) => saved,
+            Err(_) => backup.save().await.unwrap(),
+        };
+
+        assert!(left_out.is_empty() && new.restore(&old, &folder, &saved, Some(fault)).await);
+
+        let node = new.node();
+        new.numbers.store(100, Relaxed);
+        new.print(&node, 3, "three").await;
+        assert_eq!(read(&node, all()).await, ["one", "two", "three"], "{fault:?}");
+    };
+    let cases = Fault::ALL.into_iter().flat_map(|fault| (0..6).map(move |call| (fault, call)));
+    stream::iter(cases).for_each_concurrent(16, check).await;
+}
+
+#[tokio::test]
+async fn a_restore_leaves_later_lines_alone_and_says_if_they_are_another_clusters() {
+    let (old, folder) = (Cluster::with_lines(&["one"]).await, tempfile::tempdir().unwrap());
+    let (saved, _) = old.backup(&folder, None).save().await.unwrap();
+    old.print(&old.node(), 2, "two").await;
+    let other = Cluster::with_lines(&["other"]).await;
+
+    assert!(old.restore(&old, &folder, &saved, None).await);
+    assert!(!other.restore(&old, &folder, &saved, None).await);
+
+    assert_eq!(read(&old.node(), all()).await, ["one", "two"]);
+    assert_eq!(read(&other.node(), all()).await, ["other"]);
+}
+
+#[tokio::test]
+async fn a_damaged_segment_is_named_and_its_restored_log_is_not_called_whole() {
+    let (old, folder, new) =
+        (Cluster::with_lines(&["one"]).await, tempfile::tempdir().unwrap(), Cluster::new());
+    let node = old.node();
+    old.print(&node, 2, "two").await;
+    let damaged = old.last_segment(&node).await;
+    old.print(&node, 3, "three").await;
+    std::fs::write(&damaged, b"rot").unwrap();
+
+    let (saved, left_out) = old.backup(&folder, None).save().await.unwrap();
+    new.restore(&old, &folder, &saved, None).await;
+
+    assert!(matches!(&left_out[..], [key] if damaged.ends_with(key)));
+    assert!(page(&new.node(), all()).await.is_err());
+}
