@@ -19,7 +19,7 @@ const fs = require("node:fs");
 const path = require("node:path");
 const { format, types } = require("node:util");
 
-const CHANNEL = 3;
+const [CHANNEL, MODE] = [3, 5];
 const [READY, RESULT, ERROR, FATAL, NOT_CLONEABLE, CONTENT_TYPE, CHUNK] = [0, 1, 2, 3, 5, 6, 7];
 // Lambda's own mark, which some frameworks set by themselves.
 const STREAMING = Symbol.for("aws.lambda.runtime.handler.streaming");
@@ -243,16 +243,12 @@ async function prime(template, handler) {
  * `finish` is given that, and resolves to any compile cache. In a template, it does so once in each clone.
  */
 async function prepareImport() {
-  const templateMode = SETTINGS.LANTERNFISH_TEMPLATE;
-  delete process.env.LANTERNFISH_TEMPLATE;
-  const flags = [...process.execArgv];
-  // A template's first flag is one that a fresh process lacks.
-  if (templateMode) process.execArgv.shift();
+  const templateMode = takeTemplateMode();
   const template = templateMode && loadTemplateSupport();
   const load = () => loadHandler(SETTINGS._HANDLER);
 
   if (templateMode?.startsWith("exact")) {
-    await watchImport(templateMode, flags);
+    await watchImport(templateMode);
     return { load, finish: exact.afterImport };
   }
   if (templateMode?.startsWith("after-")) return prepareSnapshot(template, templateMode, load);
@@ -262,6 +258,17 @@ async function prepareImport() {
   if (HAS_EXTENSIONS) return { load };
   const cache = readExactly(readExactly(4).readUInt32LE(0));
   return { load, finish: useCompileCache?.(cache) };
+}
+
+function takeTemplateMode() {
+  try {
+    if (fs.readlinkSync(`/proc/self/fd/${MODE}`) !== "/memfd:template-mode (deleted)") return;
+  } catch {
+    return;
+  }
+  const mode = fs.readFileSync(MODE, "utf8");
+  fs.closeSync(MODE);
+  return mode;
 }
 
 function prepareSnapshot(template, mode, load) {
@@ -283,7 +290,7 @@ function prepareSnapshot(template, mode, load) {
   };
 }
 
-function watchImport(mode, flags) {
+function watchImport(mode) {
   let file;
   try {
     file = findModule(SETTINGS._HANDLER);
@@ -294,7 +301,7 @@ function watchImport(mode, flags) {
   exact = require("./node/exact.cjs");
   const onClone = (logStream) => (SETTINGS.AWS_LAMBDA_LOG_STREAM_NAME = logStream);
   exact.prepare(mode, { refuse: refuseToCloneIf, onClone, write: writeAll });
-  return exact.beforeImport(file, isEsModule, flags);
+  return exact.beforeImport(file, isEsModule);
 }
 
 function loadTemplateSupport() {

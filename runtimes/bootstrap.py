@@ -22,7 +22,7 @@ from _lanternfish_runtime import (
 )
 
 SimpleNamespace = type(sys.implementation)
-CHANNEL = 3
+CHANNEL, MODE = 3, 5
 OWN_RUNTIME_API = "127.0.0.1:901"
 READY, RESULT, ERROR, FATAL, EXITED, NOT_CLONEABLE = range(6)
 NO_TOKEN = bytes(8)
@@ -44,7 +44,7 @@ unbuffered_streams = []
 
 def main():
     # These come before the function's own folders are put on the path, where they could shadow them.
-    if (template_mode := os.environ.pop("LANTERNFISH_TEMPLATE", None)) == "exact":
+    if (template_mode := take_template_mode()) == "exact":
         import lanternfish_exact as exact
     elif template_mode:
         import lanternfish_template as template
@@ -78,6 +78,16 @@ def main():
         return serve_events(handler)
     for running.request_id, *event in proxy.events():
         handle_event_request(LambdaRuntimeClient(), handler, running.request_id, *event)
+
+
+def take_template_mode() -> str:
+    try:
+        if os.readlink(f"/proc/self/fd/{MODE}") != "/memfd:template-mode (deleted)":
+            return ""
+    except OSError:
+        return ""
+    with open(MODE, "rb", buffering=0) as file:
+        return file.readall().decode()
 
 
 def find_proxy():

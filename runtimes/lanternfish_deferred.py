@@ -448,13 +448,20 @@ def adapt_multiprocessing(process: Any) -> None:
 
     def draw() -> bytes:
         raw = urandom(32)
-        if settings.get("authkey") is key:
-            settings["authkey"] = as_key(raw)
+        for config in settings, *(it._config for it in process._dangling):
+            if config.get("authkey") is key:
+                config["authkey"] = as_key(raw)
         return raw
+
+    def fork_at_use(owner: object) -> object:
+        """Only plain bytes can be deferred, and the key is of a subclass."""
+        native.fork("uses the key of multiprocessing")
+        return NotImplemented
 
     if (key := defer(bytes(32), draw)) is NotImplemented:
         native.give_up(b"it has too many deferred values")
     settings["authkey"] = key
+    divert(process.BaseProcess.authkey.fget, fork_at_use)
     unreplaced.remove(is_first_authkey)
 
 

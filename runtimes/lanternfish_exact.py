@@ -36,8 +36,7 @@ def begin(adapters: dict[str, Callable[[Any], None]], context_fields: dict[str, 
         adapters.clear()
         deferred.restore()
         native.make_constants_immortal(gc.get_objects())
-        # A collection writes to every object that it visits, which would make each clone copy most of the heap.
-        gc.freeze()
+        native.freeze_heap(gc)
         for function in gc.collect, gc.get_objects, gc.get_referrers:
             native.intercept(function, unfreeze, True)
         return (

@@ -50,8 +50,7 @@ def serve(flush_output):
         return ALSO.join(with_advice(reasons)).encode(errors="replace")
     connections.finish()
     native.make_code_immortal(gc.get_objects())
-    # A collection writes to every object that it visits, which would make each clone copy most of the heap.
-    gc.freeze()
+    native.freeze_heap(gc)
 
     event_loop, wakeup_fd = current_event_loop(), _signal.set_wakeup_fd(-1)
     flush_output()

@@ -148,7 +148,6 @@ def test_deploy_says_where_the_sharing_ends(tenant, tmp_path):
     assert "Each runs the rest, from index.py:7, which opens a file for writing." in said
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/small_differences_of_clones.md")
 @pytest.mark.parametrize(
     "trace", ["'LANTERNFISH_TEMPLATE' in open('/proc/self/environ').read()", "type(key) is bytes"]
 )
@@ -160,10 +159,7 @@ def test_a_clone_shows_no_trace_of_its_template(tenant, trace):
     assert tenant.invoke().result is False
 
 
-IN_INITS_GROUP = pytest.mark.xfail(strict=True, reason="journal/bugs/small_differences_of_clones.md")
-
-
-@pytest.mark.parametrize("kind", ["default", pytest.param("ordinary", marks=IN_INITS_GROUP)])
+@pytest.mark.parametrize("kind", ["default", "ordinary"])
 def test_a_signal_for_the_runtimes_group_reaches_it(tenant, kind):
     source = """import os, signal
 def handler(event, context):

@@ -41,7 +41,8 @@ const WATCH: &[&str] = &[
     "native/watch_tmp.h",
     "native/watch_tmp.c",
 ];
-const PYTHON: &[&str] = &["native/python.h", "native/immortal.h", "native/immortal.c"];
+const PYTHON: &[&str] =
+    &["native/python.h", "native/freeze.h", "native/freeze.c", "native/immortal.h", "native/immortal.c"];
 const PRELOAD: &[&str] = &[
     "native/draws.h",
     "native/output.h",

@@ -7,6 +7,7 @@
 
 #define CHANNEL_FD 3
 #define REQUESTS_FD 4
+#define MODE_FD 5
 // The sandbox's limit on open files.
 #define MAX_FILES 1024
 

@@ -1,4 +1,5 @@
 // The template library as a Python module, `_lanternfish_template`.
+#include "freeze.h"
 #include "immortal.h"
 #include "python.h"
 #include "template.h"
@@ -107,6 +108,7 @@ static PyMethodDef methods[] = {
     {"unwatch_clocks", unwatch_clocks, METH_NOARGS, NULL},
     {"run_fork_handlers", run_fork_handlers, METH_NOARGS, NULL},
     {"serve", serve, METH_NOARGS, NULL},
+    {"freeze_heap", freeze_heap, METH_O, NULL},
     {0},
 };
 static PyModuleDef module = {.references = 1, .name = "_lanternfish_template", .size = -1, .methods = methods};

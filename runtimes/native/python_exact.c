@@ -2,6 +2,7 @@
 #include <dlfcn.h>
 #include <string.h>
 
+#include "freeze.h"
 #include "immortal.h"
 #include "python.h"
 #include "python_locks.h"
@@ -346,6 +347,7 @@ static PyMethodDef methods[] = {
     {"allow_hidden_counters", allow_hidden_counters, METH_O, NULL},
     {"allow_tls_clients", allow_tls_clients, METH_O, NULL},
     {"make_constants_immortal", make_immortal, METH_O, NULL},
+    {"freeze_heap", freeze_heap, METH_O, NULL},
     {0},
 };
 static PyModuleDef module = {.references = 1, .name = "_lanternfish_exact", .size = -1, .methods = methods};

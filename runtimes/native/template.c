@@ -214,6 +214,10 @@ static void include_all_memory_in_forks(void) {
   fclose(maps);
 }
 
+// The copy that /proc/self/environ shows. Every stream's name in a version is as long.
+static char *first_log_stream;
+__attribute__((constructor)) static void find_log_stream(void) { first_log_stream = getenv("AWS_LAMBDA_LOG_STREAM_NAME"); }
+
 // Returns the name of the clone's log stream.
 static const char *enter_sandbox(int init) {
   static struct message message;
@@ -237,6 +241,7 @@ static const char *enter_sandbox(int init) {
   MUST(!chdir(working_directory));
   renew_descriptors(message.fds[1]);
   close(message.fds[1]);
+  if (first_log_stream && strlen(first_log_stream) == strlen(message.text)) strcpy(first_log_stream, message.text);
   return message.text;
 }
 

@@ -70,14 +70,14 @@ exports.prepare = function (mode, callbacks) {
 
 /**
  * Begins the watch, and compiles the handler's module. The import is to follow.
- * @param {string} file @param {boolean} isEsModule @param {string[]} flags that Node was started with
+ * @param {string} file @param {boolean} isEsModule
  */
-exports.beforeImport = async function (file, isEsModule, flags) {
+exports.beforeImport = async function (file, isEsModule) {
   // Node notes the time at which its event loop starts.
   await new Promise(setImmediate);
   cpuAtFirst = cpuUsage();
   // The kernel's copy is gone if `--title` has been written over it.
-  const commandLine = Buffer.from([process.argv0, ...flags, ...process.argv.slice(1), ""].join("\0"));
+  const commandLine = Buffer.from([process.argv0, ...process.execArgv, ...process.argv.slice(1), ""].join("\0"));
   runtime.refuse(native.beginWatch(lastSafePoint, describePlace, commandLine));
   if (!(await precompile.compileFrom(file, isEsModule))) native.restart("a module that can't be linked");
   isWatching = true;

@@ -16,6 +16,7 @@
 #include <stdbool.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <ucontext.h>
@@ -65,14 +66,14 @@ static void handle_signal(int number, void *handler) {
 
 // Runs Node again in this process, and tells it where to fork and why.
 static _Noreturn void start_again(const char *reason) {
-  static const char variable[] = "LANTERNFISH_TEMPLATE=";
-  char setting[MAX_REASON_BYTES + 64];
+  char mode[MAX_REASON_BYTES + 64];
   is_watching = false;
   alarm(0);
-  snprintf(setting, sizeof setting, "%sexact %u %s", variable, *safe_point, reason);
-  for (char **entry = first_environment; *entry; entry++)
-    if (!strncmp(*entry, variable, strlen(variable))) *entry = setting;
-  for (int fd = 0; fd <= REQUESTS_FD; fd++) fcntl(fd, F_SETFD, 0);
+  snprintf(mode, sizeof mode, "exact %u %s", *safe_point, reason);
+  close(MODE_FD);
+  int file = memfd_create("template-mode", MFD_CLOEXEC);
+  MUST(pwrite(file, mode, strlen(mode), 0) > 0 && dup2(file, MODE_FD) == MODE_FD);
+  for (int fd = 0; fd <= MODE_FD; fd++) fcntl(fd, F_SETFD, 0);
   MUST(execve(first_arguments[0], first_arguments, first_environment) == 0);
   __builtin_unreachable();
 }

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
+use std::mem::ManuallyDrop;
 use std::net::{TcpListener, UdpSocket};
 use std::os::fd::{AsFd, OwnedFd, RawFd};
 use std::os::unix::net::UnixStream;
@@ -12,7 +13,7 @@ use std::process::Command;
 use anyhow::{Context, ensure};
 use linux::{message, sys};
 use model::Outcome;
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{MemfdFlags, Mode, OFlags};
 use rustix::mount::MountFlags;
 use rustix::process::{self, DumpableBehavior, Pid, PidfdFlags, Resource, Rlimit};
 use rustix::thread::{self, CapabilitySet, CapabilitySets, LinkNameSpaceType, UnshareFlags};
@@ -28,6 +29,9 @@ use crate::{
 const CHANNEL_FD: RawFd = 3;
 /// Where a template finds the requests for clones.
 const REQUESTS_FD: RawFd = 4;
+/// Where it finds its mode, in a file of that name.
+const MODE_FD: RawFd = 5;
+const MODE_FILE: &str = "template-mode";
 /// What `setns` needs. They apply only to the namespaces of the template's clones.
 const TEMPLATE_CAPABILITIES: CapabilitySet = CapabilitySet::SYS_ADMIN.union(CapabilitySet::SYS_CHROOT);
 
@@ -60,7 +64,7 @@ pub(super) fn run(jail_config: &JailConfig, order: &SpawnRequest, init: &UnixStr
     let Ok((launch, [])) = message::receive::<Launch, 0>(init) else { return };
 
     // The channel may have one of the numbers that are about to be replaced.
-    let Ok(channel) = rustix::io::fcntl_dupfd_cloexec(channel, REQUESTS_FD + 1).map(UnixStream::from) else {
+    let Ok(channel) = rustix::io::fcntl_dupfd_cloexec(channel, MODE_FD + 1).map(UnixStream::from) else {
         return;
     };
     if let Err(error) =
@@ -192,6 +196,12 @@ fn execute(launch: &Launch, channel: &UnixStream, requests: Option<&OwnedFd>) ->
     requests.map_or(Ok(()), |requests| sys::pass_on_as(requests, REQUESTS_FD))?;
     if !launch.uses_runtime_api {
         sys::pass_on_as(channel, CHANNEL_FD)?;
+    }
+    if let Some(mode) = &launch.template_mode {
+        let file = rustix::fs::memfd_create(MODE_FILE, MemfdFlags::CLOEXEC)?;
+        rustix::io::pwrite(&file, mode.as_bytes(), 0)?;
+        // It may have that number already.
+        sys::pass_on_as(&*ManuallyDrop::new(file), MODE_FD)?;
     }
     Ok(command(&launch.program, launch).args(&launch.arguments).exec())
 }

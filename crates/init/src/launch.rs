@@ -28,6 +28,8 @@ pub struct Launch {
     pub platform_access: PlatformAccess,
     /// The program speaks Lambda's Runtime API to init, and not our own protocol to the worker.
     pub uses_runtime_api: bool,
+    /// What a template finds on a descriptor. A variable would stay in its clones' `/proc/self/environ`.
+    pub template_mode: Option<String>,
     /// The names of its extensions, if init is to serve the Extensions API.
     pub extensions: Option<Vec<String>>,
 }

@@ -4,9 +4,9 @@
 //! files but keeps the machine's network, where it makes the tenant's outbound connections.
 
 use std::fs::{self, File};
-use std::io::Read;
+use std::io::{self, Read};
 use std::net::TcpListener;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::Arc;
@@ -32,6 +32,8 @@ use crate::{JailConfig, Launch, SpawnRequest, clone_spawner, jail, tmp};
 /// A sandbox's user ID is this plus its init's pid. No two live sandboxes share one, whichever workers made
 /// them, and it is far above those of accounts and containers.
 const FIRST_USER: u32 = 0x7000_0000;
+/// The first that the kernel gives out after init's.
+const RUNTIME_PID: i32 = 2;
 
 /// The kernel lets a process change the priority or the cores of another only if it has all of that one's
 /// capabilities. So init keeps one that the tenant lacks, and that init's own filter makes useless.
@@ -99,8 +101,11 @@ fn build(
     let keep = [jail_config.root.as_raw_fd(), far_jail.as_raw_fd(), bridge.channel.as_raw_fd()];
     let template_cgroup = template.as_ref().map(Cgroup::open_unified).transpose()?;
     let enter_jail = || jail::run(jail_config, order, &far_jail, &bridge.channel);
-    let runtime = sys::fork(UnshareFlags::empty(), template_cgroup.as_ref(), &keep, enter_jail)
-        .context("starting the runtime's process")?;
+    let runtime = match &template_cgroup {
+        Some(cgroup) => sys::fork(UnshareFlags::empty(), Some(cgroup), &keep, enter_jail),
+        None => fork_into_new_session(&keep, enter_jail),
+    };
+    let runtime = runtime.context("starting the runtime's process")?;
     drop((far_jail, template_cgroup));
     // This also hides init from the sandbox's /proc.
     process::set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
@@ -156,6 +161,20 @@ fn build(
     Ok(Running { runtime, bridge, children, network, calls, api, api_listener: api_listener.into() })
 }
 
+/// The runtime then has a session and a group that it does not lead, as a clone does. Init's group would not do, because
+/// `kill` takes its number to mean all other processes.
+fn fork_into_new_session(keep: &[RawFd], runtime: impl FnOnce()) -> io::Result<Pid> {
+    let leader = sys::fork_as(Some(RUNTIME_PID + 1), UnshareFlags::empty(), None, keep, || {
+        let _ = process::setsid();
+        let forked = sys::fork(UnshareFlags::empty(), None, keep, runtime);
+        sys::exit(forked.map_or_else(|error| error.raw_os_error().unwrap_or(libc::EIO), |_| 0))
+    })?;
+    match process::waitpid(Some(leader), WaitOptions::empty())?.and_then(|(_, status)| status.exit_status()) {
+        Some(0) => Ok(Pid::from_raw(RUNTIME_PID).expect("it is not zero")),
+        errno => Err(io::Error::from_raw_os_error(errno.unwrap_or(libc::EINTR))),
+    }
+}
+
 /// Being root is not enough: the root of a user namespace, as in an unprivileged container, has only a few.
 pub fn can_give_out_user_ids() -> bool {
     let all_are_mapped = |map: String| map.split_whitespace().eq(["0", "0", "4294967295"]);
@@ -205,7 +224,7 @@ fn read_only_tree(folder: &Path) -> anyhow::Result<OwnedFd> {
 
 impl Running {
     /// Returns the runtime's wait status. Init's own exit then kills all that the runtime left behind.
-    fn serve(&self) -> std::io::Result<i32> {
+    fn serve(&self) -> io::Result<i32> {
         let mut sources = self.sources();
         loop {
             if let Some(status) = self.serve_once(&mut sources, None)? {
@@ -241,7 +260,7 @@ impl Running {
         &'a self,
         sources: &mut [PollFd<'a>],
         timeout: Option<&Timespec>,
-    ) -> std::io::Result<Option<i32>> {
+    ) -> io::Result<Option<i32>> {
         rustix::io::retry_on_intr(|| poll(sources, timeout))?;
         let ready = |index: usize| sources[index].revents().contains(PollFlags::IN);
         if ready(0) {

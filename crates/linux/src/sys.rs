@@ -60,12 +60,26 @@ pub fn fork(
     keep: &[RawFd],
     child: impl FnOnce(),
 ) -> io::Result<Pid> {
+    fork_as(None, namespaces, cgroup, keep, child)
+}
+
+/// The same. A pid that is chosen does not change which one the next process gets.
+pub fn fork_as(
+    pid: Option<i32>,
+    namespaces: UnshareFlags,
+    cgroup: Option<&File>,
+    keep: &[RawFd],
+    child: impl FnOnce(),
+) -> io::Result<Pid> {
     const CLONE_INTO_CGROUP: u64 = 1 << 33;
     // SAFETY: the structure is all integers.
     let mut arguments: libc::clone_args = unsafe { zeroed() };
     arguments.flags = u64::from(namespaces.bits()) | cgroup.map_or(0, |_| CLONE_INTO_CGROUP);
     arguments.cgroup = cgroup.map_or(0, |dir| dir.as_raw_fd() as u64);
     arguments.exit_signal = libc::SIGCHLD as u64;
+    if let Some(pid) = &pid {
+        (arguments.set_tid, arguments.set_tid_size) = (std::ptr::from_ref(pid) as u64, 1);
+    }
     // SAFETY: no flag shares memory, and with one thread the child inherits no lock that is held.
     let pid =
         check(unsafe { libc::syscall(libc::SYS_clone3, &raw const arguments, size_of_val(&arguments)) })?;

@@ -73,6 +73,7 @@ pub fn describe(
         function_arn,
         platform_access,
         uses_runtime_api,
+        template_mode: None,
         extensions,
     })
 }
@@ -115,6 +116,7 @@ pub fn describe_container(
         function_arn,
         platform_access,
         uses_runtime_api: true,
+        template_mode: None,
         extensions: find_extensions(version, folders),
     })
 }
@@ -133,19 +135,12 @@ pub fn log_to(launch: &mut Launch, stream: LogStream, version: &Version) {
 }
 
 /// Tells the runtime to become a template. `runtimes/README.md` has the protocol.
-pub fn make_template(launch: &mut Launch, version: &Version, mode: Mode) {
-    let mut set = |name: &str, value: &str| launch.environment.insert(name.into(), value.into());
-    set(TEMPLATE_VARIABLE, mode.name());
+pub fn make_template(launch: &mut Launch, mode: Mode) {
+    launch.template_mode = Some(mode.name().into());
     if mode.is_snap_start() {
-        set("AWS_LAMBDA_INITIALIZATION_TYPE", "snap-start");
-    }
-    if version.runtime.language() == Language::Node {
-        // V8 would compact the heap of every clone of an idle template, which copies all that they share.
-        launch.arguments.insert(0, "--no-memory-reducer".into());
+        launch.environment.insert("AWS_LAMBDA_INITIALIZATION_TYPE".into(), "snap-start".into());
     }
 }
-
-const TEMPLATE_VARIABLE: &str = "LANTERNFISH_TEMPLATE";
 
 /// The names of the programs to start beside the runtime, up to one too many. It is `None` if the version has no use for
 /// the Extensions API, and empty if it has only a wrapper, which may load an extension into the runtime's own process.
@@ -203,7 +198,8 @@ fn node_arguments(version: &Version) -> Vec<String> {
     // The command line overrides NODE_OPTIONS, so it leaves out what the tenant has set there.
     let options = version.environment.get("NODE_OPTIONS").map(|value| value.0.replace('_', "-"));
     let is_default = |flag| !options.as_ref().is_some_and(|options| options.contains(flag));
-    let mut arguments = vec![];
+    // V8 would compact the heap of every clone of an idle template, which copies all that they share.
+    let mut arguments = vec!["--no-memory-reducer".into()];
     // V8 aborts if it is given both the whole and its parts.
     if is_default("--max-semi-space-size") && is_default("--max-heap-size") {
         arguments.push(format!("--max-semi-space-size={semi_space_mb}"));
@@ -321,7 +317,6 @@ fn environment(
     let sdk_settings = sdk_settings(version);
     let threads = thread_count(version).to_string();
     let chosen = version.environment.iter().map(|(name, value)| (name.as_str(), value.0.as_str()));
-    let chosen = chosen.filter(|(name, _)| *name != TEMPLATE_VARIABLE);
     let reserved = [
         ("_HANDLER", version.handler.as_str()),
         ("AWS_REGION", region),

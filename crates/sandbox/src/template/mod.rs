@@ -169,7 +169,7 @@ impl Machine {
                 self.prepare_template(version.tenant, far_spawner, mode.confines_signals()).await?;
             self.kernel_memory().admit(&cgroups.helpers, None, version.memory_mb);
             let family = Family::new(blank.init(), cgroups, version.memory_mb, self.freezer());
-            let as_template = |launch: &mut _| crate::launch::make_template(launch, version, mode);
+            let as_template = |launch: &mut _| crate::launch::make_template(launch, mode);
             Ok((blank.launch(version, folders, log, as_template).await?, family, spawner))
         };
         let (mut process, family, spawner) = launch.await.map_err(StartError::Platform)?;
