@@ -544,16 +544,26 @@ def test_an_image_with_an_old_glibc_can_open_its_output_and_meminfo(tenant, regi
     eventually(lambda: "MemTotal: 131072 kB" in tenant.cli("logs", "sample").stdout)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/old_images_cannot_open_their_output.md")
-def test_so_can_one_that_does_not_load_our_library(tenant, registry):
-    """That is so with musl, and in a static program."""
+def deploy_without_our_library(tenant, registry):
+    """So it is with musl, and in a static program."""
     layer = layer_of({"etc/ld.so.preload": "", "var/task/app.py": LOOKS_AROUND})
     deploy(tenant, registry.push("aws:bare", *aws_layers(), layer, Cmd=["app.handler"], **AWS_CONFIG))
+
+
+def test_an_image_that_does_not_load_our_library_can_open_its_output(tenant, registry):
+    deploy_without_our_library(tenant, registry)
+
+    assert tenant.invoke(event={"at": "open('/dev/stderr', 'w').write('warned\\n')"}).result == 7
+    eventually(lambda: {"looked", "warned"} <= set(tenant.cli("logs", "sample").stdout.split()))
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/old_images_cannot_open_their_output.md")
+def test_and_it_can_open_meminfo(tenant, registry):
+    deploy_without_our_library(tenant, registry)
 
     assert tenant.invoke(event={"at": "open('/proc/meminfo').read(8)"}).result == "MemTotal"
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/deploy_puts_java_without_its_jar_live.md")
 def test_an_images_java_handler_that_cannot_be_loaded_never_goes_live(tenant, registry, tmp_path):
     # That class has no constructor without arguments.
     config = {"Entrypoint": ["/var/runtime/bootstrap"], "Env": ["_HANDLER=java.io.File::getName"]}

@@ -50,6 +50,7 @@ const PRELOAD: &[&str] = &[
     "native/preload.c",
     "native/preload_files.c",
     "native/preload_interfaces.c",
+    "native/preload_java.c",
     "native/preload_machine.c",
     "native/preload_records.c",
 ];

@@ -1,7 +1,7 @@
 // Loaded into every dynamically linked program in a sandbox, through /etc/ld.so.preload. It supplies what programs
 // expect of Linux and the sandbox can't safely give them. It is a convenience, and nothing relies on it for isolation.
 //
-// - Standard output is a socket, which the kernel won't open by name, so /dev/stdout and its like are duplicated.
+// - Our own runtimes' standard output is a socket, which the kernel won't open by name, so /dev/stdout and its like are duplicated.
 // - A call that is passed to init can be interrupted by a signal until init takes it up, so it is then made again.
 // - A template is told of each request for random bytes or for the time, since its clones would share what was made from them.
 //
@@ -26,11 +26,6 @@
 #include <unistd.h>
 
 #include "draws.h"
-
-// A container image may have a glibc as old as 2.17, so this library uses nothing newer. Until 2.34, this is in libdl.
-#ifdef __x86_64__
-__asm__(".symver dlsym, dlsym@GLIBC_2.2.5");
-#endif
 
 // glibc's other names for what is replaced here. `dlsym` may allocate, and allocators call these as they start.
 FILE *_IO_fopen(const char *, const char *);
@@ -233,6 +228,18 @@ EXPORT int bind(int fd, __CONST_SOCKADDR_ARG address, socklen_t length) {
 }
 
 EXPORT int listen(int fd, int backlog) { return TEMP_FAILURE_RETRY(syscall(SYS_listen, fd, backlog)); }
+
+// Init only takes note of these.
+EXPORT int kill(pid_t process, int number) { return TEMP_FAILURE_RETRY(syscall(SYS_kill, process, number)); }
+EXPORT int killpg(pid_t group, int number) { return group < 0 ? (errno = EINVAL, -1) : kill(-group, number); }
+EXPORT int raise(int number) { return TEMP_FAILURE_RETRY(syscall(SYS_tgkill, getpid(), syscall(SYS_gettid), number)); }
+
+EXPORT int timer_create(clockid_t clock, struct sigevent *event, timer_t *timer) {
+  // Before glibc 2.34 it is in a library that the caller may have loaded only for itself.
+  int (*create)(clockid_t, struct sigevent *, timer_t *) =
+      dlsym(RTLD_NEXT, "timer_create") ?: dlsym(dlopen(LIBRT_SO, RTLD_LAZY), "timer_create");
+  return TEMP_FAILURE_RETRY(create(clock, event, timer));
+}
 
 // As on Linux, a signal interrupts only a call that has to wait for a lock. So such a call first tries without waiting.
 // A handler that ran meanwhile would be over before the wait began, so signals are held back until it is known to be needed.

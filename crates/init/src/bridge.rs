@@ -4,6 +4,7 @@
 //! caller's thread. A tenant can make one such call take seconds, with epoll watches, or with descriptors that are slow to
 //! close. So tenant code never holds the other end of a socket of the worker's. Init does, in the tenant's cgroups.
 
+use std::fs::File;
 use std::io::{self, Write};
 use std::net::Shutdown;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
@@ -12,6 +13,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 
 use linux::sys;
+use rustix::pipe::PipeFlags;
 
 use crate::copier::{Copier, wait_for_any};
 use crate::gate::{DeliverBy, Gate};
@@ -22,7 +24,7 @@ const BUFFER_BYTES: usize = 64 << 10;
 /// The tenant's ends.
 pub struct Bridge {
     pub channel: UnixStream,
-    pub output: Arc<UnixStream>,
+    pub output: Arc<File>,
     pub deliver_by: DeliverBy,
     swaps: Sender<Swap>,
     /// `None` once the thread has them.
@@ -32,7 +34,8 @@ pub struct Bridge {
 
 pub struct Ends {
     pub channel: UnixStream,
-    pub output: UnixStream,
+    /// A socket, or for the tenant's output perhaps a pipe.
+    pub output: File,
 }
 
 /// New sockets for the thread to copy from, and where it is to send the old ones.
@@ -41,7 +44,7 @@ type Swap = (Ends, Sender<Ends>);
 /// Lets extensions' relay get between the bridge and the tenant.
 pub struct Interposer {
     swaps: Sender<Swap>,
-    output: Arc<UnixStream>,
+    output: Arc<File>,
 }
 
 /// By whom they lead to.
@@ -52,6 +55,7 @@ pub struct Interposed {
 
 struct Sockets {
     tenant: Ends,
+    output_is_pipe: bool,
     swaps: Option<Receiver<Swap>>,
     worker_channel: UnixStream,
     worker_output: OwnedFd,
@@ -69,19 +73,31 @@ impl Bridge {
             (worker_channel.try_clone()?, worker_output.try_clone_to_owned()?);
         let (swaps, swaps_asked) = mpsc::channel();
         let sockets = Some(Sockets {
-            tenant: Ends { channel, output },
+            tenant: Ends::new(channel, output),
+            output_is_pipe: false,
             swaps: Some(swaps_asked),
             worker_channel,
             worker_output,
         });
         Ok(Self {
             channel: far_channel,
-            output: far_output.into(),
+            output: File::from(OwnedFd::from(far_output)).into(),
             swaps,
             deliver_by: DeliverBy::default(),
             sockets,
             thread: None,
         })
+    }
+
+    /// The kernel opens a pipe as `/dev/stdout`, and no socket. But a pipe can't be peeked at, which a mailbox needs, and
+    /// a long write to one can be split, which frames must not be. It must come before anything is printed.
+    pub fn print_to_pipe(&mut self) -> io::Result<()> {
+        let sockets = self.sockets.as_mut().expect("the thread has not been started");
+        let (reader, writer) = rustix::pipe::pipe_with(PipeFlags::CLOEXEC)?;
+        rustix::io::ioctl_fionbio(&reader, true)?;
+        (sockets.tenant.output, sockets.output_is_pipe) = (reader.into(), true);
+        self.output = File::from(writer).into();
+        Ok(())
     }
 
     pub fn interposer(&self) -> Interposer {
@@ -117,16 +133,22 @@ impl Bridge {
     }
 }
 
+impl Ends {
+    fn new(channel: UnixStream, output: UnixStream) -> Self {
+        Self { channel, output: OwnedFd::from(output).into() }
+    }
+}
+
 impl Interposer {
     /// Fails once the runtime has begun its first reply. The bridge must be open.
     pub fn interpose(&self) -> io::Result<Interposed> {
         let ((channel, far_channel), (output, far_output)) = (UnixStream::pair()?, output::pair()?);
         let (give_back, given_back) = mpsc::channel();
-        self.swaps.send((Ends { channel, output }, give_back)).map_err(|_| io::ErrorKind::BrokenPipe)?;
+        self.swaps.send((Ends::new(channel, output), give_back)).map_err(|_| io::ErrorKind::BrokenPipe)?;
         // This wakes the thread.
         self.output.as_ref().write_all(output::EMPTY_FRAME)?;
         let tenant = given_back.recv().map_err(io::Error::other)?;
-        Ok(Interposed { tenant, worker: Ends { channel: far_channel, output: far_output } })
+        Ok(Interposed { tenant, worker: Ends::new(far_channel, far_output) })
     }
 }
 
@@ -135,7 +157,7 @@ impl Sockets {
     fn copy(mut self, deliver_by: DeliverBy, drain: Sender<()>) {
         let [events, mut replies] = [BUFFER_BYTES; 2].map(Copier::new);
         // A runtime replies by its mailbox only if this socket is empty.
-        let mut printed = Copier::peeking(BUFFER_BYTES);
+        let mut printed = if self.output_is_pipe { Copier::reading } else { Copier::peeking }(BUFFER_BYTES);
         let mut events = Gate::new(events, deliver_by);
         let mut drain = Some(drain);
         // The worker takes what has been printed by the time of a reply for that run's. So a reply is held back until this

@@ -18,6 +18,7 @@ use rustix::io::Errno;
 use rustix::net::{self, SendFlags};
 
 use crate::network::Network;
+use crate::own_kills::OwnKills;
 
 /// A call's ID, its thread as the clone's init sees it, its number and its arguments.
 type ForwardedCall = (u64, u32, i32, [u64; 6]);
@@ -40,7 +41,7 @@ impl Calls {
     }
 
     /// Starts on the next call. There may be none after all, if its caller has been killed.
-    pub fn take(&self, network: &Arc<Network>) {
+    pub fn take(&self, network: &Arc<Network>, own_kills: &OwnKills) {
         let own_call = match self {
             Self::Own => network.calls().next().ok(),
             Self::Routed(router) => network.calls().next().ok().filter(|call| {
@@ -49,8 +50,15 @@ impl Calls {
             }),
             Self::Forwarded(socket) => receive_forwarded(socket),
         };
-        if let Some(call) = own_call {
-            network.start_call(call);
+        let Some(call) = own_call else { return };
+        match call.data.nr.into() {
+            libc::SYS_connect | libc::SYS_bind | libc::SYS_listen | libc::SYS_flock | libc::SYS_fcntl => {
+                network.start_call(call)
+            }
+            _ => {
+                own_kills.note(matches!(self, Self::Routed(_)));
+                network.calls().let_through(call.id);
+            }
         }
     }
 }

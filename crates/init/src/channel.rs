@@ -10,6 +10,10 @@ use model::{Invocation, Outcome, limits};
 
 /// If init is still alive this long after the channel closed, it was the function that closed it.
 pub const CLOSED_CHANNEL_TIMEOUT: Duration = Duration::from_millis(500);
+/// Those by which programs end others. Init can tell whether its tenant has sent one.
+pub const KILLING_SIGNALS: [i32; 2] = [libc::SIGKILL, libc::SIGTERM];
+/// Init's, if the tenant can't have sent the signal that ended its runtime. It counts as a kill of init, which can't send itself one.
+pub const KILLED_EXIT_CODE: i32 = 128 + libc::SIGKILL;
 /// If init is killed this soon after the runtime, the same program is taken to have killed both.
 pub const SAME_KILL_WITHIN: Duration = Duration::from_millis(250);
 

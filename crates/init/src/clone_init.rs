@@ -19,6 +19,7 @@ use crate::bridge::Bridge;
 use crate::calls::Calls;
 use crate::extensions::Extensions;
 use crate::network::{NAME_SERVER, Network, PLATFORM_API, PlatformAccess};
+use crate::own_kills::OwnKills;
 use crate::sandbox_init::Running;
 use crate::socket_budget::{SocketBudget, open_network_figures};
 use crate::{JailConfig, Launch, RUNTIME_API, RuntimeApi, calls, jail, sandbox_init, tmp};
@@ -33,11 +34,13 @@ pub(super) struct Inheritance<'a> {
     pub registry: BorrowedFd<'a>,
     /// Where to ask the template for a fork.
     pub requests: BorrowedFd<'a>,
+    /// For [`OwnKills`].
+    pub template_kills: BorrowedFd<'a>,
 }
 
 impl Inheritance<'_> {
-    pub fn descriptors(&self) -> [RawFd; 3] {
-        [self.intercepted, self.registry, self.requests].map(|fd| fd.as_raw_fd())
+    pub fn descriptors(&self) -> [RawFd; 4] {
+        [self.intercepted, self.registry, self.requests, self.template_kills].map(|fd| fd.as_raw_fd())
     }
 }
 
@@ -77,6 +80,7 @@ fn build(inheritance: &Inheritance, channel: &UnixStream, output: BorrowedFd) ->
     let sockets = SocketBudget::new(figures, launch.memory_mb)?;
     let namespaces = [File::open("/proc/self/ns/mnt")?, network_namespace];
     let intercepted = inheritance.intercepted.try_clone_to_owned()?;
+    let own_kills = OwnKills::new(true, Some(inheritance.template_kills.try_clone_to_owned()?));
     let mut bridge = Bridge::new(channel, output)?;
     // An ordinary init may inspect its runtime as the owner of its user namespace. This one is inside that namespace.
     jail::keep_capabilities(CapabilitySet::SYS_PTRACE)?;
@@ -120,7 +124,16 @@ fn build(inheritance: &Inheritance, channel: &UnixStream, output: BorrowedFd) ->
     let _ =
         message::send_bytes(&clone, log_stream.as_bytes(), &[bridge.channel.as_fd(), bridge.output.as_fd()]);
     let _ = message::send_bytes(&clone, &pages_to_prefetch, &[]);
-    Ok(Running { runtime, bridge, children, network, calls: Calls::Forwarded(calls), api, api_listener })
+    Ok(Running {
+        runtime,
+        bridge,
+        children,
+        network,
+        calls: Calls::Forwarded(calls),
+        own_kills,
+        api,
+        api_listener,
+    })
 }
 
 fn send_receipt_naming(pid: Pid, tmp: Option<OwnedFd>, channel: &UnixStream) -> io::Result<()> {

@@ -27,7 +27,8 @@ pub(super) fn start(
     inheritance: &Inheritance,
 ) -> std::io::Result<()> {
     let template = process::pidfd_open(template, PidfdFlags::empty())?;
-    let keep = [inheritance.descriptors(), [&orders, &template, &builders].map(AsRawFd::as_raw_fd)].concat();
+    let keep =
+        [&inheritance.descriptors()[..], &[&orders, &template, &builders].map(AsRawFd::as_raw_fd)].concat();
     sys::fork(UnshareFlags::empty(), None, &keep, || take_orders(&orders, &template, builders, inheritance))
         .map(drop)
 }

@@ -19,6 +19,7 @@ pub struct Copier {
     total_sent: u64,
     is_done: bool,
     receive_flags: RecvFlags,
+    is_from_socket: bool,
     attached: Vec<OwnedFd>,
 }
 
@@ -30,6 +31,7 @@ impl Copier {
             total_sent: 0,
             is_done: false,
             receive_flags: RecvFlags::DONTWAIT,
+            is_from_socket: true,
             attached: Vec::new(),
         }
     }
@@ -37,6 +39,11 @@ impl Copier {
     /// Leaves bytes in the source until they have been sent, so that their writer can tell when they have arrived.
     pub fn peeking(buffer_bytes: usize) -> Self {
         Self { receive_flags: RecvFlags::DONTWAIT | RecvFlags::PEEK, ..Self::new(buffer_bytes) }
+    }
+
+    /// For a source that may be a pipe. It must be readable whenever this is to [receive](Self::receive).
+    pub fn reading(buffer_bytes: usize) -> Self {
+        Self { is_from_socket: false, ..Self::new(buffer_bytes) }
     }
 
     /// These go with the next bytes, if the kernel lets them.
@@ -78,8 +85,12 @@ impl Copier {
         }
         self.buffer.clear();
         self.sent = 0;
-        let received = net::recv(from, spare_capacity(&mut self.buffer), self.receive_flags);
-        self.is_done = !received.map_or_else(may_retry, |(_, count)| count > 0);
+        let room = spare_capacity(&mut self.buffer);
+        let received = match self.is_from_socket {
+            true => net::recv(from, room, self.receive_flags).map(|(_, count)| count),
+            false => rustix::io::read(from, room),
+        };
+        self.is_done = !received.map_or_else(may_retry, |count| count > 0);
     }
 
     /// The same, for a stream of which only so much more is to be copied.

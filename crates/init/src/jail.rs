@@ -54,6 +54,9 @@ pub(super) fn run(jail_config: &JailConfig, order: &SpawnRequest, init: &UnixStr
         return;
     }
     drop(fds);
+    if take_output_and_filter(jail_config, order, init).is_err() {
+        return;
+    }
     // No sooner, because it also limits how many descriptors a sender's user has in transit. Without root that is every tenant's.
     if set_limit(Resource::Nofile, MAX_OPEN_FILES).is_err() {
         return;
@@ -90,9 +93,22 @@ pub(super) fn run(jail_config: &JailConfig, order: &SpawnRequest, init: &UnixStr
     let _ = channel::write_reply(channel, Kind::Fatal, &error.payload, Token::NONE);
 }
 
-/// Returns what init is to serve: intercepted system calls, the name server, the Runtime API and the platform's API. The
+/// Both depend on the function. Init is sent the intercepted system calls.
+fn take_output_and_filter(
+    jail_config: &JailConfig,
+    order: &SpawnRequest,
+    init: &UnixStream,
+) -> anyhow::Result<()> {
+    let (watches_kills, [output]) = message::receive(init)?;
+    rustix::stdio::dup2_stdout(&output)?;
+    rustix::stdio::dup2_stderr(&output)?;
+    let calls = jail_config.filters.install_for_tenant(order.template.is_some(), watches_kills)?;
+    Ok(message::send(init, &(), &[calls.as_fd()])?)
+}
+
+/// Returns what init is to serve: the name server, the Runtime API and the platform's API. The
 /// figures of the sandbox's network follow, and its `/tmp`.
-fn enter_jail(jail_config: &JailConfig, order: &SpawnRequest) -> anyhow::Result<[OwnedFd; 7]> {
+fn enter_jail(jail_config: &JailConfig, order: &SpawnRequest) -> anyhow::Result<[OwnedFd; 6]> {
     let template = order.template.as_ref();
     template.map_or(Ok(()), |cgroup| cgroup.join_legacy())?;
     // The sandbox's own /proc is read-only, so this process's files are written through the machine's.
@@ -129,9 +145,7 @@ fn enter_jail(jail_config: &JailConfig, order: &SpawnRequest) -> anyhow::Result<
     if order.confines_signals {
         linux::landlock::confine_signals().context("confining signals")?;
     }
-    let calls =
-        jail_config.filters.install_for_tenant(template.is_some()).context("filtering system calls")?;
-    Ok([calls, name_server.into(), api.into(), platform.into(), sockstat, sock_diag, tmp])
+    Ok([name_server.into(), api.into(), platform.into(), sockstat, sock_diag, tmp])
 }
 
 fn set_limit(resource: Resource, limit: u64) -> rustix::io::Result<()> {

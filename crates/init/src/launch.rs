@@ -28,6 +28,9 @@ pub struct Launch {
     pub platform_access: PlatformAccess,
     /// The program speaks Lambda's Runtime API to init, and not our own protocol to the worker.
     pub uses_runtime_api: bool,
+    /// The runtime is one of ours, and so is known to load the preloaded library. Any other prints to a pipe, which it can open by
+    /// name without that, and its kills don't wait for init, where a signal could interrupt them.
+    pub loads_our_library: bool,
     /// What a template finds on a descriptor. A variable would stay in its clones' `/proc/self/environ`.
     pub template_mode: Option<String>,
     /// The names of its extensions, if init is to serve the Extensions API.

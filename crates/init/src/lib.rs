@@ -26,6 +26,7 @@ pub mod native;
 mod network;
 mod node_modules;
 pub mod output;
+mod own_kills;
 mod ports;
 mod root;
 mod route;
@@ -243,6 +244,8 @@ impl JailConfig {
             )?;
         }
         let root = root::build(&setup).context("building the root file system")?;
-        Ok(Self { setup, root, filters: seccomp::Filters::compile(), oom_score: tenants_oom_score() })
+        let filters = seccomp::Filters::compile();
+        filters.try_out().context("filtering system calls")?;
+        Ok(Self { setup, root, filters, oom_score: tenants_oom_score() })
     }
 }

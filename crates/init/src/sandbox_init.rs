@@ -14,7 +14,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use linux::cgroup::Cgroup;
 use linux::{message, sys};
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 use rustix::fs::{CWD, Gid, Uid};
 use rustix::mount::{self, MoveMountFlags, OpenTreeFlags};
 use rustix::process::{self, DumpableBehavior, Pid, PidfdFlags, WaitOptions};
@@ -25,6 +25,7 @@ use crate::calls::{Calls, Router};
 use crate::clone_init::Inheritance;
 use crate::extensions::Extensions;
 use crate::network::Network;
+use crate::own_kills::OwnKills;
 use crate::runtime_api::RuntimeApi;
 use crate::socket_budget::SocketBudget;
 use crate::{JailConfig, Launch, SpawnRequest, clone_spawner, jail, tmp};
@@ -45,6 +46,7 @@ pub(super) struct Running {
     pub children: File,
     pub network: Arc<Network>,
     pub calls: Calls,
+    pub own_kills: OwnKills,
     /// Every runtime is served it, since an extension may register from within, or answer the invokes itself.
     pub api: Arc<RuntimeApi>,
     pub api_listener: TcpListener,
@@ -67,6 +69,14 @@ pub(super) fn serve_and_report(built: &anyhow::Result<Running>, channel: &UnixSt
         while running.serve().is_ok() {}
     }
     built.iter().for_each(Running::finish);
+    // Where there are extensions, init itself signals the runtime.
+    if let (Ok(running), Ok(Some(status))) = (built, &reported)
+        && !matches!(running.calls, Calls::Routed(_))
+        && !running.api.has_extensions()
+        && running.own_kills.rule_out(*status)
+    {
+        sys::exit(crate::channel::KILLED_EXIT_CODE);
+    }
     // The function may have shut the channel down, or another program may be killing the whole sandbox. Init outlives the
     // worker's wait, so that the error says which.
     match reported {
@@ -111,7 +121,7 @@ fn build(
     process::set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
     let (built, []) = message::receive::<Result<(), crate::BuildError>, 0>(&jail)?;
     built?;
-    let ((), [calls, name_server, api_listener, platform_listener, sockstat, sock_diag, tmp]) =
+    let ((), [name_server, api_listener, platform_listener, sockstat, sock_diag, tmp]) =
         message::receive(&jail)?;
     // The first receipt gives the worker the means to kill us, and to watch `/tmp`.
     let this = process::pidfd_open(Pid::INIT, PidfdFlags::empty())?;
@@ -121,6 +131,18 @@ fn build(
     // The sandbox is now blank, and may wait here for a long time.
     let clone_orders = template.as_ref().map(|_| message::receive::<(), 2>(channel)).transpose()?;
     let (launch, []) = message::receive::<Launch, 0>(channel)?;
+    if !launch.loads_our_library {
+        bridge.print_to_pipe()?;
+        rustix::stdio::dup2_stdout(&bridge.output)?;
+        rustix::stdio::dup2_stderr(&bridge.output)?;
+    }
+    // The runtime's process installs its filter meanwhile.
+    message::send(&jail, &launch.loads_our_library, &[bridge.output.as_fd()])?;
+    for cgroup in std::iter::once(cgroup).chain(template) {
+        cgroup.limit_memory(launch.memory_limit)?;
+    }
+    move_in(runtime, &launch)?;
+    let ((), [calls]) = message::receive(&jail).context("filtering system calls")?;
     let network = Network::new(
         calls,
         (name_server.into(), platform_listener.into()),
@@ -129,17 +151,15 @@ fn build(
         launch.tenant,
         launch.platform_access,
     )?;
-    for cgroup in std::iter::once(cgroup).chain(template) {
-        cgroup.limit_memory(launch.memory_limit)?;
-    }
-    move_in(runtime, &launch)?;
-    let calls = match clone_orders {
+    let template_kills = template.as_ref().map(|_| eventfd(0, EventfdFlags::CLOEXEC)).transpose()?;
+    let calls = match clone_orders.zip(template_kills.as_ref().map(AsFd::as_fd)) {
         None => Calls::Own,
-        Some(((), [orders, builders])) => {
+        Some((((), [orders, builders]), template_kills)) => {
             let ((router, registry), (requests, far_requests)) = (Router::new()?, message::packet_pair()?);
             let (intercepted, registry, requests) =
                 (network.calls().0.as_fd(), registry.as_fd(), requests.as_fd());
-            let inheritance = Inheritance { jail_config, launch: &launch, intercepted, registry, requests };
+            let inheritance =
+                Inheritance { jail_config, launch: &launch, intercepted, registry, requests, template_kills };
             clone_spawner::start(runtime, orders, builders, &inheritance)
                 .context("starting the clone spawner")?;
             message::send(&jail, &(), &[far_requests.as_fd()])?;
@@ -158,21 +178,27 @@ fn build(
         extensions.supervise(jail.try_clone()?)?;
     }
     message::send(&jail, &launch, &[])?;
-    Ok(Running { runtime, bridge, children, network, calls, api, api_listener: api_listener.into() })
+    let own_kills = OwnKills::new(launch.loads_our_library, template_kills);
+    Ok(Running {
+        runtime,
+        bridge,
+        children,
+        network,
+        calls,
+        own_kills,
+        api,
+        api_listener: api_listener.into(),
+    })
 }
 
 /// The runtime then has a session and a group that it does not lead, as a clone does. Init's group would not do, because
 /// `kill` takes its number to mean all other processes.
 fn fork_into_new_session(keep: &[RawFd], runtime: impl FnOnce()) -> io::Result<Pid> {
-    let leader = sys::fork_as(Some(RUNTIME_PID + 1), UnshareFlags::empty(), None, keep, || {
-        let _ = process::setsid();
-        let forked = sys::fork(UnshareFlags::empty(), None, keep, runtime);
-        sys::exit(forked.map_or_else(|error| error.raw_os_error().unwrap_or(libc::EIO), |_| 0))
+    sys::in_child(Some(RUNTIME_PID + 1), keep, || {
+        process::setsid()?;
+        sys::fork(UnshareFlags::empty(), None, keep, runtime).map(drop)
     })?;
-    match process::waitpid(Some(leader), WaitOptions::empty())?.and_then(|(_, status)| status.exit_status()) {
-        Some(0) => Ok(Pid::from_raw(RUNTIME_PID).expect("it is not zero")),
-        errno => Err(io::Error::from_raw_os_error(errno.unwrap_or(libc::EINTR))),
-    }
+    Ok(Pid::from_raw(RUNTIME_PID).expect("it is not zero"))
 }
 
 /// Being root is not enough: the root of a user namespace, as in an unprivileged container, has only a few.
@@ -265,6 +291,7 @@ impl Running {
         let ready = |index: usize| sources[index].revents().contains(PollFlags::IN);
         if ready(0) {
             (&self.children).read_exact(&mut [0; size_of::<libc::signalfd_siginfo>()])?;
+            self.own_kills.look_at_limits(self.runtime);
             // One signal may stand for several children, and a template's init must reap them all.
             let ended = std::iter::from_fn(|| process::wait(WaitOptions::NOHANG).ok().flatten());
             if let Some((_, status)) = ended.filter(|(pid, _)| *pid == self.runtime).last() {
@@ -272,7 +299,7 @@ impl Running {
             }
         }
         if ready(1) {
-            self.calls.take(&self.network);
+            self.calls.take(&self.network, &self.own_kills);
         }
         if ready(2) {
             self.network.take_query();

@@ -9,6 +9,7 @@ use std::os::fd::OwnedFd;
 use libc::*;
 use linux::sys;
 
+use crate::channel::KILLING_SIGNALS;
 use crate::ports;
 use crate::root::USER;
 use crate::syscalls::{ALLOWED, ANSWERED, LEGACY};
@@ -22,6 +23,8 @@ const PR_SET_SYSCALL_USER_DISPATCH: i32 = 59;
 
 pub struct Filters {
     tenant: Code,
+    /// The same, and init [sees its kills](crate::own_kills).
+    watched_tenant: Code,
     /// Clones inherit it. Without capabilities, what it adds to the tenant's lets them only restrict their own threads.
     template: Code,
     pub init: Code,
@@ -45,21 +48,34 @@ impl Filters {
         // the calling thread, and a call that is not diverted still meets this filter.
         let watching = if_one_of(0, &[PR_SET_SYSCALL_USER_DISPATCH, PR_SET_TSC], allow(), process_controls());
         // A signal for its own init does nothing, and must not fail where signals are confined.
-        let signalling = if_one_of(0, &[1], fail(0), allow());
+        let signalling = if_one_of(0, &[1], fail(0), if_killing(1));
+        // A clone's first parent is the tenant's process.
+        let watching = if_one_of(0, &[PR_SET_PDEATHSIG], if_killing(1), watching);
         let template_rules = [(SYS_setns, entering), (SYS_prctl, watching), (SYS_kill, signalling)];
+        let tenant_rules = [&intercepted[..], &[(SYS_prctl, hiding)]].concat();
         Self {
-            tenant: program(&[&intercepted[..], &[(SYS_prctl, hiding)]].concat(), &[]),
-            template: program(&[&intercepted[..], &template_rules].concat(), &[SYS_capset]),
+            tenant: program(&tenant_rules, &[]),
+            watched_tenant: program(&[tenant_rules, killing_calls()].concat(), &[]),
+            template: program(&[&intercepted[..], &template_rules, &killing_calls()].concat(), &[SYS_capset]),
             init: program(&init_rules, &[&supervised[..], &supervising].concat()),
         }
     }
 
     /// Returns the descriptor on which the supervised calls arrive.
-    pub fn install_for_tenant(&self, is_template: bool) -> io::Result<OwnedFd> {
+    pub fn install_for_tenant(&self, is_template: bool, watches_kills: bool) -> io::Result<OwnedFd> {
         // Without the second flag, a signal would make the caller repeat a call that init had already made.
         let flags = SECCOMP_FILTER_FLAG_NEW_LISTENER | SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV;
-        let filter = if is_template { &self.template } else { &self.tenant };
+        let ordinary = if watches_kills { &self.watched_tenant } else { &self.tenant };
+        let filter = if is_template { &self.template } else { ordinary };
         Ok(sys::install_filter(filter, flags)?.expect("a listener was asked for"))
+    }
+
+    /// A sandbox gets its filter only with its function, and a kernel that refuses it must be noticed before.
+    pub fn try_out(&self) -> io::Result<()> {
+        sys::in_child(None, &[], || {
+            rustix::thread::set_no_new_privs(true)?;
+            self.install_for_tenant(false, true).map(drop)
+        })
     }
 }
 
@@ -82,6 +98,18 @@ fn limited_calls() -> Vec<(c_long, Code)> {
         (SYS_fcntl, if_one_of(1, &[F_OFD_SETLK, F_OFD_SETLKW], notify(), file_controls())),
         (SYS_setsockopt, if_one_of(1, &[IPPROTO_TCP], keep_alive, socket_options())),
     ]
+}
+
+/// With the limit on CPU time, and a child's signal to its parent, these are all the ways to send a process a chosen signal.
+fn killing_calls() -> Vec<(c_long, Code)> {
+    let second =
+        [SYS_kill, SYS_tkill, SYS_pidfd_send_signal, SYS_rt_sigqueueinfo].map(|call| (call, if_killing(1)));
+    let third = [SYS_tgkill, SYS_rt_tgsigqueueinfo].map(|call| (call, if_killing(2)));
+    [&second[..], &third, &[(SYS_timer_create, if_null(1, allow(), notify()))]].concat()
+}
+
+fn if_killing(argument: u32) -> Code {
+    if_one_of(argument, &KILLING_SIGNALS, notify(), allow())
 }
 
 /// The calls that are allowed only with some arguments.
@@ -159,7 +187,9 @@ fn plain_clone() -> Code {
         | CLONE_NEWUSER
         | CLONE_NEWPID
         | CLONE_NEWNET;
-    if_any_bit(0, namespaces, fail(EPERM), allow())
+    // Its signal to its parent is in the lowest byte. `KILLING_SIGNALS` have these two bits, and no usual choice has both.
+    let signalling = if_any_bit(0, 8, if_any_bit(0, 1, fail(EINVAL), allow()), allow());
+    if_any_bit(0, namespaces, fail(EPERM), signalling)
 }
 
 fn file_controls() -> Code {

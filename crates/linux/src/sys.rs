@@ -8,7 +8,7 @@ use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd, RawFd};
 use std::sync::OnceLock;
 use std::time::Duration;
 
-use rustix::process::Pid;
+use rustix::process::{Pid, WaitOptions, waitpid};
 use rustix::thread::UnshareFlags;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -63,8 +63,18 @@ pub fn fork(
     fork_as(None, namespaces, cgroup, keep, child)
 }
 
-/// The same. A pid that is chosen does not change which one the next process gets.
-pub fn fork_as(
+/// Runs `step` in a new process, as [`fork`] does, and waits for it. A pid that is chosen does not change which one comes next.
+pub fn in_child(pid: Option<i32>, keep: &[RawFd], step: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+    let run = || exit(step().map_or_else(|error| error.raw_os_error().unwrap_or(libc::EIO), |()| 0));
+    let child = fork_as(pid, UnshareFlags::empty(), None, keep, run)?;
+    let ended = rustix::io::retry_on_intr(|| waitpid(Some(child), WaitOptions::empty()))?;
+    match ended.and_then(|(_, status)| status.exit_status()) {
+        Some(0) => Ok(()),
+        errno => Err(io::Error::from_raw_os_error(errno.unwrap_or(libc::EINTR))),
+    }
+}
+
+fn fork_as(
     pid: Option<i32>,
     namespaces: UnshareFlags,
     cgroup: Option<&File>,
@@ -411,7 +421,7 @@ pub(crate) fn check<T: Default + PartialOrd>(result: T) -> io::Result<T> {
 
 #[cfg(test)]
 mod tests {
-    use rustix::process::{Signal, WaitOptions, kill_process, waitpid};
+    use rustix::process::{Signal, kill_process};
 
     use super::*;
 

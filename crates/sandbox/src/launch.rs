@@ -73,6 +73,7 @@ pub fn describe(
         function_arn,
         platform_access,
         uses_runtime_api,
+        loads_our_library: !matches!(language, Language::Provided | Language::Other),
         template_mode: None,
         extensions,
     })
@@ -116,6 +117,7 @@ pub fn describe_container(
         function_arn,
         platform_access,
         uses_runtime_api: true,
+        loads_our_library: false,
         template_mode: None,
         extensions: find_extensions(version, folders),
     })

@@ -660,7 +660,9 @@ impl Init {
         loop {
             match sys::wait_status(self)? {
                 None => tokio::time::sleep(Duration::from_millis(1)).await,
-                Some(status) => return Ok(status == libc::SIGKILL),
+                Some(status) => {
+                    return Ok([libc::SIGKILL, init::channel::KILLED_EXIT_CODE << 8].contains(&status));
+                }
             }
         }
     }

@@ -722,10 +722,10 @@ impl Sandbox {
         !self.template_can_kill_init && timeout(within, was_killed).await == Ok(true)
     }
 
-    /// A kill of the whole cgroup may reach the runtime first, and init reports that. The report could be forged, so the wait for
-    /// init's own end stays within the run's time.
+    /// A kill of the whole cgroup may reach the runtime first, and init reports that. Init also ends as if killed when the
+    /// tenant can't have sent the signal. The report could be forged, so the wait for init's own end stays within the run's time.
     async fn was_killed_with_init(&self, status: ExitStatus, end: Duration) -> bool {
-        status.signal() == Some(libc::SIGKILL)
+        status.signal().is_some_and(|signal| channel::KILLING_SIGNALS.contains(&signal))
             && self.oom_counts.kill_in_this_run(self.freezer_handle.cgroup()).is_none()
             && self.was_killed_from_outside(SAME_KILL_WITHIN.min(end.saturating_sub(linux::now()))).await
     }

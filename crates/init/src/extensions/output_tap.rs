@@ -1,10 +1,10 @@
 //! Passes on what the function and its extensions print, and gives telemetry a copy of each line.
 
+use std::fs::File;
 use std::io::{self, Read};
-use std::os::unix::net::UnixStream;
 use std::sync::{Arc, Mutex};
 
-use rustix::net::{RecvFlags, recv};
+use rustix::event::{PollFd, PollFlags, poll};
 
 use super::lock;
 use crate::output::{Frames, LineJoiner, Writer, frame};
@@ -14,43 +14,46 @@ use crate::telemetry::{Stream, Telemetry};
 const EXTENSION_WRITERS: Writer = 1 << 31;
 
 pub struct OutputTap {
-    worker: UnixStream,
+    worker: File,
     telemetry: Arc<Telemetry>,
     /// Also held for every write to the worker.
     sources: Mutex<Vec<Source>>,
 }
 
 struct Source {
-    socket: Arc<UnixStream>,
+    file: Arc<File>,
     stream: Stream,
     frames: Frames,
     lines: LineJoiner,
 }
 
 impl OutputTap {
-    pub fn new(worker: UnixStream, telemetry: Arc<Telemetry>) -> Self {
+    pub fn new(worker: File, telemetry: Arc<Telemetry>) -> Self {
         Self { worker, telemetry, sources: Mutex::default() }
     }
 
-    pub fn add(&self, socket: UnixStream, stream: Stream) -> Arc<UnixStream> {
-        let (socket, frames, lines) = (Arc::new(socket), Frames::default(), LineJoiner::default());
-        lock(&self.sources).push(Source { socket: socket.clone(), stream, frames, lines });
-        socket
+    pub fn add(&self, file: File, stream: Stream) -> Arc<File> {
+        let (file, frames, lines) = (Arc::new(file), Frames::default(), LineJoiner::default());
+        lock(&self.sources).push(Source { file: file.clone(), stream, frames, lines });
+        file
     }
 
     /// Returns when all who could write to this source have gone.
-    pub fn follow(&self, socket: &UnixStream) -> io::Result<()> {
-        while rustix::io::retry_on_intr(|| recv(socket, &mut [0], RecvFlags::PEEK))?.0 > 0 {
+    pub fn follow(&self, file: &File) -> io::Result<()> {
+        loop {
+            let mut source = [PollFd::new(file, PollFlags::IN | PollFlags::RDHUP)];
+            rustix::io::retry_on_intr(|| poll(&mut source, None))?;
             self.pass_on_unread()?;
+            if source[0].revents() != PollFlags::IN {
+                return Ok(());
+            }
         }
-        Ok(())
     }
 
     pub fn pass_on_unread(&self) -> io::Result<()> {
-        for Source { socket, stream, frames, lines } in &mut *lock(&self.sources) {
-            let (mut bytes, mut framed) =
-                (vec![0; rustix::io::ioctl_fionread(&*socket)? as usize], Vec::new());
-            socket.as_ref().read_exact(&mut bytes)?;
+        for Source { file, stream, frames, lines } in &mut *lock(&self.sources) {
+            let (mut bytes, mut framed) = (vec![0; rustix::io::ioctl_fionread(&*file)? as usize], Vec::new());
+            file.as_ref().read_exact(&mut bytes)?;
             let base = if *stream == Stream::Extension { EXTENSION_WRITERS } else { 0 };
             frames.split(&bytes, |writer, bytes| frame(&mut framed, base | writer, bytes));
             crate::copier::send_all(&self.worker, &framed)?;

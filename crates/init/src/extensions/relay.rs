@@ -2,6 +2,7 @@
 //! sandbox's life: init, each invoke, and the shutdown. The worker hears that the sandbox is ready only when the extensions
 //! are done too, because it may be frozen after that. The worker checks what arrives as it checks any runtime's replies.
 
+use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::Shutdown;
 use std::os::fd::OwnedFd;
@@ -76,9 +77,9 @@ impl Relay {
         })
     }
 
-    fn follow(self: &Arc<Self>, output: UnixStream, stream: Stream) -> io::Result<()> {
-        let socket = self.output.add(output, stream);
-        self.spawn(move |this| this.output.follow(&socket))
+    fn follow(self: &Arc<Self>, output: File, stream: Stream) -> io::Result<()> {
+        let source = self.output.add(output, stream);
+        self.spawn(move |this| this.output.follow(&source))
     }
 
     /// An error means that a socket has closed, and so that the sandbox is ending.
