@@ -9,12 +9,13 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, nullcontext, suppress
 from pathlib import Path
-from signal import SIGCONT, SIGKILL, SIGSTOP, pidfd_send_signal
+from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM, pidfd_send_signal
 
 import pytest
 from harness import ROOT, Hold, eventually, skip_unless, zip_of
 from harness.events import dead_letters, send
 from harness.hostile import worker
+from harness.tenant import SANDBOX_KINDS
 
 LIBC = ctypes.CDLL(None)
 PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT, PIDFD_GETFD = 17, 0x4206, 0x4207, 438
@@ -74,7 +75,7 @@ def parent(pid):
 def runtime_of(hold):
     for process in Path("/proc").glob("[0-9]*"):
         with suppress(OSError):
-            is_runtime = re.search(r"^NSpid:.*\d\t2$", (process / "status").read_text(), re.M)
+            is_runtime = re.search(r"^NSpid:.*\d\t[24]$", (process / "status").read_text(), re.M)
             if is_runtime and (process / "root/tmp" / hold.event["hold"]).exists():
                 return int(process.name)
 
@@ -314,14 +315,50 @@ def test_a_kill_that_reaches_the_runtime_before_init_is_not_the_functions_error(
     assert eventually(kill_both).error["errorType"] == UNKNOWN
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/kill_by_another_program_is_blamed_on_function.md")
-def test_a_kill_of_the_runtime_alone_by_another_program_is_not_the_functions_error(cluster):
-    tenant = deploy(cluster.new_tenant())
-
+def killed_from_outside(tenant, number, **options):
     with ThreadPoolExecutor() as pool, Hold() as hold:
-        answer = pool.submit(tenant.invoke, event=hold.event)
-        os.kill(eventually(lambda: runtime_of(hold)), SIGKILL)
-        assert answer.result().error["errorType"] == UNKNOWN
+        answer = pool.submit(tenant.invoke, event=hold.event, **options)
+        os.kill(eventually(lambda: runtime_of(hold)), number)
+        return answer.result().error["errorType"]
+
+
+def test_a_kill_of_the_runtime_alone_by_another_program_is_not_the_functions_error(cluster):
+    for kind in SANDBOX_KINDS:
+        tenant = cluster.new_tenant()
+        version = tenant.deploy_as(kind, code=zip_of({"index.py": SOURCE}), Timeout=60)
+        for number in SIGKILL, SIGTERM:
+            assert killed_from_outside(tenant, number, Qualifier=version) == UNKNOWN, (kind, number)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/kill_by_another_program_is_blamed_on_function.md")
+def test_nor_is_it_once_the_function_has_killed_a_child(cluster):
+    tenant = deploy(cluster.new_tenant(), Timeout=60)
+    assert tenant.invoke(event={"then": "os.kill(os.fork() or time.sleep(60), 9)"}).result == "x"
+
+    assert killed_from_outside(tenant, SIGKILL) == UNKNOWN
+
+
+OWN_KILLS = [
+    "os.kill(os.getpid(), 9)",
+    "os.killpg(0, 15)",
+    "os.fork() or os.kill(os.getppid(), 9)",
+    "import signal; signal.raise_signal(15)",
+    "import signal; signal.pidfd_send_signal(os.pidfd_open(os.getpid()), 9)",
+    "import ctypes; ctypes.CDLL(None).sigqueue(os.getpid(), 9, 0)",
+    "import resource; resource.setrlimit(resource.RLIMIT_CPU, (1, 1))\nwhile True: pass",
+    "import ctypes; c, timer = ctypes.CDLL(None), ctypes.c_void_p()\n"
+    "c.timer_create(1, struct.pack('qii48x', 0, 9, 0), ctypes.byref(timer))\n"
+    "c.timer_settime(timer, 0, struct.pack('4q', 0, 0, 0, 1), None)",
+]
+
+
+def test_a_function_that_kills_its_own_runtime_is_blamed_however_it_does_that(cluster):
+    for kind in "ordinary", "default":
+        tenant = cluster.new_tenant()
+        version = tenant.deploy_as(kind, code=zip_of({"index.py": SOURCE}), Timeout=60)
+        for way in OWN_KILLS:
+            answer = tenant.invoke(event={"then": way + "\ntime.sleep(60)"}, Qualifier=version)
+            assert answer.error["errorType"] == "Runtime.ExitError", (kind, way)
 
 
 def test_a_forged_exit_is_an_invalid_response(cluster):

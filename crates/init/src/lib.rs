@@ -182,8 +182,9 @@ fn guard(worker: BorrowedFd) -> anyhow::Result<()> {
         let _ = message::send_bytes(worker, &[0], &[hang_up.as_fd()]);
         let keep: Vec<_> =
             orders.iter().chain([&jail_config.root, &guard, &alive]).map(AsRawFd::as_raw_fd).collect();
-        let keeper =
-            sys::fork(UnshareFlags::NEWPID, None, &keep, || spawners::keep(&jail_config, &orders, &guard))?;
+        let pid_max = spawners::pid_max();
+        let live = || spawners::keep(&jail_config, &orders, &guard, pid_max);
+        let keeper = sys::fork(UnshareFlags::NEWPID, None, &keep, live)?;
         drop((hang_up, alive));
         let keeper_ended = process::pidfd_open(keeper, PidfdFlags::empty())?;
         let mut causes = [

@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use crate::{BuildError, JailConfig, sandbox_init};
 
 pub(super) const COUNT: usize = 8;
+const PID_MAX: &str = "/proc/sys/kernel/pid_max";
 
 #[derive(Serialize, Deserialize)]
 pub struct SpawnRequest {
@@ -79,7 +80,12 @@ impl Spawners {
 }
 
 /// The keeper's life. It ends if any spawner does, so that the guard replaces them all and no order goes unread.
-pub(super) fn keep(jail_config: &JailConfig, orders: &[OwnedFd], guard: &OwnedFd) {
+pub(super) fn keep(
+    jail_config: &JailConfig,
+    orders: &[OwnedFd],
+    guard: &OwnedFd,
+    machines_pid_max: Option<u32>,
+) {
     // The guard may have died before it could be depended on.
     let tied = process::set_parent_process_death_signal(Some(Signal::KILL));
     if tied.and_then(|()| poll(&mut [PollFd::new(guard, PollFlags::IN)], Some(&Default::default()))) != Ok(0)
@@ -88,12 +94,28 @@ pub(super) fn keep(jail_config: &JailConfig, orders: &[OwnedFd], guard: &OwnedFd
     }
     sys::set_ignored(libc::SIGCHLD, false);
     sys::set_ignored(libc::SIGCONT, true);
+    machines_pid_max.into_iter().for_each(leave_pid_numbers);
     let start_spawner = |orders: &OwnedFd| {
         let keep = [jail_config.root.as_raw_fd(), orders.as_raw_fd()];
         sys::fork(UnshareFlags::empty(), None, &keep, || take_orders(jail_config, orders)).is_ok()
     };
     if orders.iter().all(start_spawner) {
         let _ = retry_on_intr(|| process::wait(WaitOptions::empty()));
+    }
+}
+
+/// That of the caller's pid namespace.
+pub(super) fn pid_max() -> Option<u32> {
+    std::fs::read_to_string(PID_MAX).ok()?.trim().parse().ok()
+}
+
+/// Has the kernel keep all sandboxes from an eighth of the machine's pid numbers. No cgroup counts those that only a dead leader
+/// holds, and a worker that is paused lowers no limit.
+fn leave_pid_numbers(machines_pid_max: u32) {
+    const OF_A_NEW_NAMESPACE: u32 = 1 << 22;
+    // Before Linux 6.14 the file is the machine's in every namespace. A container may have made it read-only.
+    if machines_pid_max < OF_A_NEW_NAMESPACE && pid_max() == Some(OF_A_NEW_NAMESPACE) {
+        let _ = std::fs::write(PID_MAX, (machines_pid_max / 8 * 7).to_string());
     }
 }
 

@@ -3,7 +3,7 @@
 
 use std::fs::File;
 use std::io;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::AtomicU32;
 
@@ -26,6 +26,11 @@ impl SharedMemory {
         fs::ftruncate(&file, bytes as u64)?;
         fs::fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW)?;
         Ok(file)
+    }
+
+    /// Unlike the first descriptor of such a file, the kernel counts this one among those that have it open.
+    pub fn reopen(file: &OwnedFd) -> io::Result<OwnedFd> {
+        Ok(File::options().read(true).write(true).open(format!("/proc/self/fd/{}", file.as_raw_fd()))?.into())
     }
 
     /// Maps every page now. It fails unless the file can't shrink, and all of its pages have been allocated.

@@ -385,6 +385,17 @@ pub fn set_lock(file: impl AsFd, lock: &[u8; size_of::<libc::flock>()]) -> io::R
     check(unsafe { libc::fcntl(file.as_fd().as_raw_fd(), libc::F_OFD_SETLK, lock.as_ptr()) }).map(drop)
 }
 
+/// Fails if anyone has the file open or mapped but through `file`. Otherwise nobody can open it until that is closed.
+pub fn keep_others_from_opening(file: impl AsFd) -> io::Result<()> {
+    const F_SETSIG: i32 = 10;
+    let fd = file.as_fd().as_raw_fd();
+    // SAFETY: both commands take only integers. Whoever tries to open it sends us the signal, which must be one that is ignored.
+    unsafe {
+        check(libc::fcntl(fd, F_SETSIG, libc::SIGWINCH))?;
+        check(libc::fcntl(fd, libc::F_SETLEASE, libc::F_WRLCK)).map(drop)
+    }
+}
+
 /// At most `length` bytes of it.
 pub fn socket_option(socket: impl AsFd, level: i32, name: i32, length: usize) -> io::Result<Vec<u8>> {
     let (mut value, mut length) = (vec![0; length], length as libc::socklen_t);

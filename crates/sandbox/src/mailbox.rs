@@ -24,11 +24,11 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use crate::machine::Init;
 use crate::optional_files;
 
-/// Its doorbell, and its file until the offer has ended.
+/// Its doorbell and its file. Until the offer has ended there is one more, which is the tenant's.
 pub const DESCRIPTORS_PER_MAILBOX: u32 = 2;
 /// An event that is nearer than this to its start-by time goes through init. Only init can prove that it has dropped one.
 const MIN_MAILBOX_MARGIN: Duration = Duration::from_millis(200);
-/// Of one [`Mailboxes`]. Past this, its sandboxes go on using their channels.
+/// Of one [`Mailboxes`], counting those that have outlived their sandboxes. Past this, its sandboxes go on using their channels.
 const MAX_UNSEALED: usize = 32;
 /// Half of the mappings that the kernel allows a process by default. The worker needs the rest to allocate memory.
 static MAPPINGS: Semaphore = Semaphore::const_new(32 << 10);
@@ -63,12 +63,14 @@ enum State {
 
 struct Ends {
     memory: SharedMemory,
+    /// Nobody else has this opening of the file.
+    file: OwnedFd,
     doorbell: AsyncFd<OwnedFd>,
     mapping: SemaphorePermit<'static>,
 }
 
 /// The worker must not touch or unmap this memory while the tenant's code lives, because the tenant can make that wait.
-type Unsealed = (SharedMemory, SemaphorePermit<'static>, OwnedSemaphorePermit);
+type Unsealed = (SharedMemory, SemaphorePermit<'static>);
 
 struct Open {
     ends: Ends,
@@ -127,9 +129,9 @@ impl Mailbox {
         if let State::Allocated(_) = self.state
             && let Ok(permit) = self.group.permits.clone().try_acquire_owned()
             && let State::Allocated(file) = mem::replace(&mut self.state, State::Unavailable)
-            && let Ok(ends) = Ends::new(&file)
+            && let Ok((ends, offered)) = Ends::new(&file)
         {
-            self.state = State::Offering(file, ends, permit);
+            self.state = State::Offering(offered, ends, permit);
         }
         match &mut self.state {
             State::Allocating(file) => return vec![OwnedFd::as_fd(file)],
@@ -150,7 +152,7 @@ impl Mailbox {
         }
         self.state = match mem::replace(&mut self.state, State::Unavailable) {
             State::NotBegun => {
-                self.files = optional_files::take(DESCRIPTORS_PER_MAILBOX);
+                self.files = optional_files::take(DESCRIPTORS_PER_MAILBOX + 1);
                 match self.files {
                     Some(_) => SharedMemory::create_file("mailbox", MAILBOX_BYTES)
                         .map_or(State::Unavailable, State::Allocating),
@@ -205,21 +207,24 @@ impl Mailbox {
 impl Drop for Mailbox {
     fn drop(&mut self) {
         match mem::replace(&mut self.state, State::Unavailable) {
-            State::Open(open) => drop_after_death(&self.init, open),
+            State::Open(open) => self.group.close_after_death(&self.init, open.ends),
             State::Declined(doorbell) => drop_after_death(&self.init, doorbell),
-            State::Offering(file, ends, permit) => {
-                drop_after_death(&self.init, self.group.end_offer(file, ends, permit))
-            }
+            State::Offering(file, ends, permit) => match self.group.end_offer(file, ends, permit) {
+                Ok(ends) => self.group.close_after_death(&self.init, ends),
+                Err(doorbell) => drop_after_death(&self.init, doorbell),
+            },
             _ => {}
         }
     }
 }
 
 impl Ends {
-    fn new(file: &OwnedFd) -> io::Result<Self> {
+    /// Also returns the opening of the file that the tenant is to get.
+    fn new(file: &OwnedFd) -> io::Result<(Self, OwnedFd)> {
+        let (file, offered) = (SharedMemory::reopen(file)?, SharedMemory::reopen(file)?);
         let mapping = MAPPINGS.try_acquire().map_err(io::Error::other)?;
         let doorbell = sys::watch(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?)?;
-        Ok(Self { memory: SharedMemory::map(file)?, doorbell, mapping })
+        Ok((Self { memory: SharedMemory::map(&file)?, file, doorbell, mapping }, offered))
     }
 }
 
@@ -251,8 +256,27 @@ impl Mailboxes {
         if is_sealed {
             return Ok(ends);
         }
-        self.unsealed.lock().expect("nothing here panics").push((ends.memory, ends.mapping, permit));
+        drop_elsewhere(ends.file);
+        permit.forget();
+        self.keep((ends.memory, ends.mapping));
         Err(ends.doorbell)
+    }
+
+    /// Kills `init`. A clone may have left the file with its family, which could then hold the lock that unmapping it needs.
+    fn close_after_death(self: &Arc<Self>, init: &Arc<Init>, ends: Ends) {
+        let this = self.clone();
+        after_death(init, move || {
+            let Ends { memory, file, mapping, .. } = ends;
+            if sys::keep_others_from_opening(&file).is_ok() {
+                return drop(memory);
+            }
+            this.permits.forget_permits(1);
+            this.keep((memory, mapping));
+        });
+    }
+
+    fn keep(&self, mapping: Unsealed) {
+        self.unsealed.lock().expect("nothing here panics").push(mapping);
     }
 }
 
@@ -265,15 +289,19 @@ impl Drop for Mailboxes {
     }
 }
 
-/// Kills `init`.
 fn drop_after_death(init: &Arc<Init>, shared: impl Send + 'static) {
+    after_death(init, move || drop(shared));
+}
+
+/// Kills `init`, and takes the step off the event loop.
+fn after_death(init: &Arc<Init>, step: impl FnOnce() + Send + 'static) {
     init.kill();
     // Without a runtime the worker is stopping.
     if let Ok(runtime) = tokio::runtime::Handle::try_current() {
         let init = init.clone();
         runtime.spawn(async move {
             init.ended().await;
-            drop_elsewhere(shared);
+            tokio::task::spawn_blocking(step);
         });
     }
 }

@@ -22,6 +22,7 @@ pub fn trials() -> Vec<Trial> {
         a_mailbox_that_could_lose_a_page_is_never_used,
         a_doorbell_may_not_be_rung_before_its_mailbox_is_in_use,
         each_clone_has_its_own_mailbox_and_the_worker_keeps_none,
+        a_mailbox_that_outlives_its_clone_is_not_unmapped_until_the_family_has_died,
     ]);
     trials
 }
@@ -238,4 +239,31 @@ async fn each_clone_has_its_own_mailbox_and_the_worker_keeps_none(bench: &Bench)
     assert_eq!(mapped(), 2);
     drop(clones);
     eventually("the worker has unmapped them", || mapped() == 0).await;
+}
+
+async fn a_mailbox_that_outlives_its_clone_is_not_unmapped_until_the_family_has_died(bench: &Bench) {
+    let mapped = || {
+        let maps = std::fs::read_to_string("/proc/self/maps").unwrap();
+        let mailboxes = maps.lines().filter(|line| line.contains("memfd:mailbox"));
+        Vec::from_iter(mailboxes.map(|line| line.split(' ').next().unwrap().to_owned()))
+    };
+    let template = bench.snap_start("app.py", PYTHON).await.unwrap();
+    let clone = warmed(bench.clone_of(&template).await).await;
+    let kept = mapped();
+    // This process stands in for the template. Only root may open a file by its mapping.
+    let paths = ["map_files", "fd"].map(|it| std::fs::read_dir(format!("/proc/self/{it}")).unwrap());
+    let paths = paths.into_iter().flatten().flatten().map(|entry| entry.path());
+    let _file = paths
+        .filter(|path| path.read_link().is_ok_and(|file| file.to_string_lossy().contains("memfd:mailbox")))
+        .find_map(|path| std::fs::File::open(path).ok())
+        .unwrap();
+    let sibling = warmed(bench.clone_of(&template).await).await;
+
+    clone.destroy().await;
+    sibling.destroy().await;
+
+    eventually("the sibling's is unmapped", || mapped().iter().all(|it| kept.contains(it))).await;
+    assert_eq!(mapped(), kept);
+    drop(template);
+    eventually("the other is too", || mapped().is_empty()).await;
 }
