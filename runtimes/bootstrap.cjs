@@ -276,7 +276,7 @@ function prepareSnapshot(template, mode, load) {
   return {
     load() {
       template.recordInit();
-      return template.withEagerCompilation(load);
+      return load();
     },
     async finish(handler) {
       if (mode === "after-priming") await prime(template, handler);

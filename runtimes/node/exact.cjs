@@ -167,7 +167,7 @@ function fork(reason) {
     native.endWatch();
     removeSafePoints?.();
     const { user, system } = cpuUsage(cpuAtFirst);
-    precompile.stopCompiling();
+    precompile.finishCompiling();
     // Clones then find these compiled.
     mathRandom.reseed({ keepsContexts: false });
     renewal.renew();

@@ -10,20 +10,11 @@ const Module = require("node:module");
 const { dirname } = require("node:path");
 const { pathToFileURL } = require("node:url");
 const { compileFunction } = require("node:vm");
-/** @type {{ setV8Flags(flags: string): void }} */
-const { setV8Flags } = Module.createRequire(__filename)("./addon.node");
+const { compileFunctions, MAX_SOURCE_BYTES } = require("./compile-ahead.cjs");
 const lookups = require("./lookups.cjs");
 const { importModuleDynamically, silenceImportWarning, supply } = require("./module-bodies.cjs");
 
-/**
- * How much source is compiled with all of its functions. V8 would otherwise compile each at its first call, in every clone.
- * Bytecode takes about twice the memory of its source, so this keeps it to a small part of the function's memory.
- */
-const EAGER_SOURCE_BYTES = Math.min(Number(process.env.AWS_LAMBDA_FUNCTION_MEMORY_SIZE) * (32 << 10), 16 << 20);
-const MAX_GUESSED_SOURCE_BYTES = 2 * EAGER_SOURCE_BYTES;
-// In a stack trace, a function that was compiled early lacks the name that V8 infers from `a.b = function () {}`. So only
-// packages and bundles are.
-const MAX_HANDWRITTEN_BYTES = 100_000;
+const MAX_GUESSED_SOURCE_BYTES = 2 * MAX_SOURCE_BYTES;
 const PARAMETERS = ["exports", "require", "module", "__filename", "__dirname"];
 // An absolute path may lead to a sandbox's own files.
 const REQUIRE_CALL = /require\(\s*["']((?:\/opt\/|[^"'/\n])[^"'\n]*)["']\s*\)/g;
@@ -34,8 +25,6 @@ let compiled = new Map();
 const stillCompiled = new WeakRef(compiled);
 let sourceBytes = 0;
 let isTemplate = true;
-
-exports.EAGER_SOURCE_BYTES = EAGER_SOURCE_BYTES;
 
 /** From now on the loader takes what has been compiled. @param {() => void} beforeBody */
 exports.begin = function (beforeBody) {
@@ -51,7 +40,10 @@ exports.begin = function (beforeBody) {
   });
 };
 
-exports.stopCompiling = () => void (isTemplate = false);
+exports.finishCompiling = function () {
+  isTemplate = false;
+  compileFunctions();
+};
 
 /** What has not been used is kept for the first invokes, and goes at the first full collection. So it costs the function no heap. */
 exports.release = () => void (compiled = undefined);
@@ -81,7 +73,7 @@ async function link(file) {
   /** @type {any} */
   const read = (/** @type {Parameters<typeof readFileSync>} */ ...options) => {
     const source = readFileSync(...options);
-    spend(String(source), String(options[0]));
+    sourceBytes += source.length;
     return source;
   };
   // Node 20 would read on libuv's threads, which are not watched.
@@ -92,7 +84,6 @@ async function link(file) {
   Object.assign(fs.promises, { readFile });
   // An import of `node:fs` has copied those two.
   Module.syncBuiltinESMExports();
-  setV8Flags("--lazy");
   return thrown === NOT_EVALUATED;
 }
 
@@ -129,21 +120,11 @@ function compileRequired(roots) {
 
 /** Returns nothing for an ES module or a syntax error, which are left to Node. @param {string} source @param {string} filename */
 function compile(source, filename) {
-  spend(source, filename);
+  sourceBytes += source.length;
   try {
     const body = compileFunction(source, PARAMETERS, { filename, importModuleDynamically });
     return { source, body, folders: "", found: new Map() };
   } catch {
     return undefined;
-  } finally {
-    // With the flag changed, V8 would reject the compiled code that Node ships for its own modules.
-    setV8Flags("--lazy");
   }
-}
-
-/** Chooses how the next source is compiled. @param {string} source @param {string} file */
-function spend(source, file) {
-  sourceBytes += source.length;
-  const isHandwritten = source.length <= MAX_HANDWRITTEN_BYTES && !file.includes("/node_modules/");
-  setV8Flags(sourceBytes <= EAGER_SOURCE_BYTES && !isHandwritten ? "--no-lazy" : "--lazy");
 }

@@ -4,15 +4,13 @@
 // These are taken before the function's code can replace them, as fake timers and tracing libraries do.
 const { subscribe, unsubscribe } = require("node:diagnostics_channel");
 const { readdirSync } = require("node:fs");
-const Module = require("node:module");
 const { setTimeout: sleep } = require("node:timers/promises");
 const { uptime } = process;
-const { setV8Flags } = require("./addon.node");
 const callers = require("./callers.cjs");
 const clock = require("./clock.cjs");
 const native = require("./cloning.node");
+const { compileFunctions } = require("./compile-ahead.cjs");
 const connections = require("./connections.cjs");
-const { EAGER_SOURCE_BYTES } = require("./precompile.cjs");
 const priming = require("./priming.cjs");
 const randomness = require("./randomness.cjs");
 const renewal = require("./renewal.cjs");
@@ -106,41 +104,6 @@ exports.emulateStartupSnapshot = function () {
   return { serialize, finish };
 };
 
-/**
- * Runs `load` with V8 compiling every function of each CommonJS module at once. It would otherwise compile a function
- * at its first call, which every clone would do again.
- */
-exports.withEagerCompilation = async function (load) {
-  const { _compile: compileAndRun, require: requireModule } = Module.prototype;
-  let budget = EAGER_SOURCE_BYTES;
-  const overrides = {
-    _compile(source) {
-      if (source.length > budget) return compileAndRun.apply(this, arguments);
-      budget -= source.length;
-      setV8Flags("--no-lazy");
-      try {
-        return compileAndRun.apply(this, arguments);
-      } finally {
-        setV8Flags("--lazy");
-      }
-    },
-    // With the flag changed, V8 would reject the compiled code that Node ships for its own modules.
-    require() {
-      if (budget >= 0) setV8Flags("--lazy");
-      return requireModule.apply(this, arguments);
-    },
-  };
-  Object.assign(Module.prototype, overrides);
-  try {
-    return await load();
-  } finally {
-    // A library may have wrapped the overrides, in which case they stay and do nothing.
-    budget = -1;
-    if (Module.prototype._compile === overrides._compile) Module.prototype._compile = compileAndRun;
-    if (Module.prototype.require === overrides.require) Module.prototype.require = requireModule;
-  }
-};
-
 /** Makes this process a template. It resolves to `{ logStream }` in each clone, or else once to `{ reason }`. */
 exports.serve = async function (isBeforeImport) {
   // The first call does OpenSSL's one-time setup, which clones then share.
@@ -191,6 +154,7 @@ exports.serve = async function (isBeforeImport) {
 
 /** Does once what every clone of an imported handler would otherwise do for itself. */
 function prepareImportedHeap() {
+  compileFunctions();
   // This also ends any collection that is under way, and shrinks the young generation.
   native.collectGarbage();
   // These rounds make V8 optimize the function. A collection would discard that code, so they come last.

@@ -41,6 +41,7 @@ const NODE_FILES: &[(&str, &[u8])] = &[
     source!("bootstrap.cjs"),
     source!("node/callers.cjs"),
     source!("node/clock.cjs"),
+    source!("node/compile-ahead.cjs"),
     source!("node/compile-cache.cjs"),
     source!("node/connections.cjs"),
     source!("node/exact.cjs"),
