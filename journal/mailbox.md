@@ -16,13 +16,10 @@ and events that may be late. Python's own reading and writing of the socket went
 | Punch a hole, and starve the process that does so, so that the worker sleeps in a page fault | The worker maps every page first. The runtime maps the file and adds `F_SEAL_FUTURE_WRITE`. The worker then checks the seal, and its own page table, before it touches anything |
 | Never seal it, and hold up the worker's `munmap` in the same way | Such a mapping stays until all that could have the file are dead, which for a clone is its family. A family may leave 32 |
 | Change a reply while it is parsed | The worker parses a copy, which must be one whole result or error with the event's token |
+| Leave a dead clone's file with its family, and hold the kernel's lock on its mappings while the worker unmaps it | [The worker first takes a lease](bugs/dead_clones_mailbox_can_delay_worker.md), or else keeps the mapping in the same way |
 | Ring for ever | A ring without a reply ends the sandbox, even if it never accepted its mailbox |
 | Leave the memory with its template, uncharged | Init allocates the pages, so the kernel charges the tenant for as long as they exist |
 | Claim that an event came late, to earn another run | There is no such reply. A runtime drops a late event in silence, and the run ends as any that is out of time. An event for a frozen sandbox, or with under 200 ms left, goes through init, which can prove a refusal |
-
-A template can keep a dead clone's file, and contend for the kernel's lock on its mappings while the worker unmaps it. That is still open. We tried it outside the platform, on Linux 7.3, with eight processes on one core that mapped and unmapped
-the file in a loop. The slowest of 200 `munmap`s took 0.13 and 0.10 ms, against 0.15 and 0.45 when they used another file. So that attack shows no delay, but a starved or throttled holder was not tried.
-Keeping each mapping until its family has died would close it, and leave 16 KiB with the family for every clone that it has had.
 
 Output must reach the worker before its run's reply. Init now peeks at the output, and takes it only once it has passed it on. So an empty socket tells the runtime
 that it may ring. Otherwise it replies through init, as before.

@@ -169,3 +169,22 @@ def handler(event, context):
     version = tenant.deploy_as(kind, code=zip_of({"index.py": source}))
 
     assert tenant.invoke(Qualifier=version).result is True
+
+
+IS_REPLACED = pytest.mark.xfail(strict=True, reason="journal/bugs/small_differences_of_clones.md")
+
+
+@pytest.mark.parametrize("function", ["Date.now", pytest.param("Math.random", marks=IS_REPLACED)])
+def test_a_node_clones_functions_are_nodes_own(tenant, function):
+    source = f"exports.handler = async () => String({function})"
+    tenant.deploy_as("default", runtime="nodejs22.x", code=zip_of({"index.js": source}))
+
+    assert tenant.invoke().result == f"function {function.split('.')[1]}() {{ [native code] }}"
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/timeout_includes_cold_start.md")
+def test_a_cold_start_takes_none_of_a_handlers_time(tenant):
+    source = "import time\ntime.sleep(2)\nhandler = lambda *_: time.sleep(2) or 1"
+    tenant.deploy_without_templates(code=zip_of({"index.py": source}), Timeout=3)
+
+    assert tenant.invoke().result == 1

@@ -1,6 +1,6 @@
 # A run that another program kills can count as the function's failure
 
-Open for a runtime that is killed alone, and for `SnapStart` clones before Linux 6.12 or without Landlock.
+Fixed for `SIGKILL` and `SIGTERM`, with [some exceptions](#the-rest).
 
 **Showed:** `kill -9` of a sandbox's init gave `Runtime.ExitError`, and cost an event an attempt.
 
@@ -24,14 +24,25 @@ Open for a runtime that is killed alone, and for `SnapStart` clones before Linux
 
 **Cost:** A function that kills itself with `SIGKILL` gets its error 250 ms later. By reading, a hostile `SnapStart` template that gets its own init killed for memory takes its clones along, and their events are then tried again. A default template that leaves its watch could already do that.
 
+## A runtime that is killed alone
+
+**Cause:** A wait status does not say who sent a signal, and a tenant can signal its own runtime.
+
+**Fix:** The filter shows init every call that could send `SIGKILL` or `SIGTERM`: the six that send signals, `timer_create` with an event, and in a family `PR_SET_PDEATHSIG`. It refuses those signals as a child's to its parent. Init notes the call and lets it through.
+If the runtime dies of one, init has seen no such call from the sandbox or its template, and the runtime had no limit on CPU time, then init exits with a code that the worker takes for a kill of init. The tenant can't forge that.
+
+**Test:** `test_a_kill_of_the_runtime_alone_by_another_program_is_not_the_functions_error` and `test_a_function_that_kills_its_own_runtime_is_blamed_however_it_does_that`.
+
+**Cost:** Such calls wait for init, so a signal can [interrupt them](signal_interrupts_static_programs.md) in a static program that one of our runtimes starts. The preloaded library repeats them for others. The filter now depends on the function, and so is installed during a start and not before it. That was not measured.
+
 ## The rest
 
-A wait status does not say who sent a signal, and a tenant can signal its own runtime. So the worker now sees the same in both cases. That does not show that no fix is possible: the filter could let init see the tenant's own kills.
-`test_a_kill_of_the_runtime_alone_by_another_program_is_not_the_functions_error` is expected to fail. None of these was built.
-
-| Option | Why not |
+| The function is still blamed | Why |
 |---|---|
-| Take every such death for the platform's | Any tenant could raise the operator's alert, and earn extra runs |
-| Have init see each `kill` | It could then [fail with `EINTR`](signal_interrupts_static_programs.md), just when children's signals arrive. Timers, `RLIMIT_CPU` and a child's exit signal can send `SIGKILL` too |
-| Trace the runtime | A tracer learns the sender of all but `SIGKILL`, and every signal and new thread would wait for it |
-| Believe a kill while the template is frozen | It is never frozen during a sale |
+| Once its sandbox has sent either signal, even to a child | A number that names a child when init looks can name a thread of the runtime when the kernel does |
+| In an image, `provided` or an added runtime | Their programs may not load our library, and a shell's `kill` could then fail with `EINTR`, just when its children's signals arrive |
+| With extensions | Init itself then signals the runtime |
+| For any other signal, or if the runtime handles `SIGTERM` and exits, as Node and Java do | The kernel sends the others for the function's own faults, and an exit is the function's |
+| If a `SnapStart` clone's init is killed, before Linux 6.12 or without Landlock | Its template could have done that |
+
+Taking every such death for the platform's would let any tenant raise the operator's alert, and earn extra runs. A tracer learns the sender of all but `SIGKILL`. `test_nor_is_it_once_the_function_has_killed_a_child` is expected to fail.

@@ -2,31 +2,49 @@
 
 **Found by:** a model testing clones against fresh processes, and the model that fixed its finds.
 
-**Showed:** See the table.
+## Fixed
 
-| Difference | Now |
+| Difference | Fix |
 |---|---|
-| A file in `/tmp` could seem older than a time that the import took before writing it, by as long as the shared import had run | Fixed. Copies' ages are divided by 1,000, which keeps their order |
-| `performance.nodeTiming.loopStart` could be in the future | Fixed. A clone's clock goes on from after the loop's start |
-| SnapStart clones shared `multiprocessing`'s key, and could not start a `Process` that the import had made | Fixed. Each clone draws a key, unless the function chose one, and becomes the parent |
-| `--no-memory-reducer` was in `process.execArgv` | Fixed in the main thread. A Worker's list comes from Node's native copy, and still has it |
-| An import that keeps `multiprocessing`'s key gets plain `bytes` | Open. Only the built-in types can be deferred |
-| `os.killpg(os.getpgrp(), ...)` works in a clone, and not in a fresh process | Open. A fresh process is in init's group, 1, which `kill` takes to mean all others. Joining one whose leader had ended cured that, and was undone. It held one more pid number, and the test of a tenant's half of them got 16,413 of 16,384 |
-| `/proc/self/environ` has `LANTERNFISH_TEMPLATE` | Open. Only `PR_SET_MM` shortens that area, and the filter must refuse it. Zeroes in its place would give parsers empty entries. The runtimes' own views of the environment, and children's, lack it |
-| One template's clones have the same addresses, and the same seeds for hash tables | Open. The shared heap holds pointers, and tables that are laid out by those seeds. Changing either means building the heap again, which is the import |
-| The pid is 4, not 2 | Open. Init's thread and the process that forks the clone come first. No sandbox has a pid of its own either way |
-| Python collects cycles among shared objects only after `gc.collect()` | Open. A collection writes to every object, so each clone would copy the heap |
-| Some of Node's functions are proxies, and some have no name in a trace | Open. An import may have kept the proxy, and would then compare it with the original. V8 infers those names only when it compiles lazily |
-| A Node handler failed if it threw after calling back. Before Node 24, Lambda takes its first answer | Fixed, in fresh processes too. The error is logged |
-| A Node handler fails if it throws `null`, or can never settle. Before Node 24, Lambda reports success | Open, in fresh processes too. Such a handler has given no answer, so no rule can both follow Lambda and never report success for a run that did not finish |
-| The timeout includes a cold start, where Lambda's does not | Open, in fresh processes too. A handler that needs all of its timeout after a cold start can't also be answered within that timeout, which is promised |
+| A file in `/tmp` could seem older than a time that the import took before writing it | Copies' ages are divided by 1,000, which keeps their order |
+| `performance.nodeTiming.loopStart` could be in the future | A clone's clock goes on from after the loop's start |
+| SnapStart clones shared `multiprocessing`'s key, and could not start a `Process` that the import had made | Each clone draws a key, unless the function chose one, and becomes the parent |
+| `--no-memory-reducer` was in a Worker's `execArgv`, and in `/proc/self/cmdline` | Fresh processes have the flag too |
+| An import that kept `multiprocessing`'s key got plain `bytes` | Only built-in types can be deferred, so reading the key ends the sharing |
+| `os.killpg(os.getpgrp(), ...)` worked in a clone, and not in a fresh process, which was in init's group, 1 | A fresh runtime is forked by a process that starts a session and exits, as a clone is. A first try gave it only a group. It then held three pid numbers, and the test of a tenant's half of them got 16,413 of 16,384 |
+| `/proc/self/environ` had `LANTERNFISH_TEMPLATE`, and the template's log stream | The mode comes on a descriptor, and a clone overwrites the stream's name in place |
+| Python collected cycles among shared objects only after `gc.collect()` | The first full collection includes them again. The callback is in C: in Python it would run signals' handlers, and the collector would swallow their exceptions |
+| `Date.now`, `setTimeout`, `fs.statSync` and some twenty others were proxies | They were only places to fork at, and are gone |
+| A package's `a.b = function () {}` had no name in a trace | V8 drops that name when it compiles eagerly. Modules are now compiled lazily, as in a fresh process, and before the fork the debugger is asked for their possible breakpoints, which compiles the rest |
+| A Node handler failed if it threw after calling back. Before Node 24, Lambda takes its first answer | The error is logged, in fresh processes too |
 
-No other fix was built for the open rows. Their reasons come from reading. The variable could go if a descriptor carried the mode.
+**Test:** `test_a_clone_shows_no_trace_of_its_template`, `test_a_signal_for_the_runtimes_group_reaches_it`, `each_clone_has_its_own_multiprocessing_key_and_can_start_the_imports_process`,
+`a_throw_after_the_callback_fails_the_invoke_only_from_node_24_on`, and a case for each of the others in the two differential tests.
 
-Addresses and seeds can't differ while any of an import is shared. The import may have kept `hash('a')` or `id(x)` as a plain number, and a handler may compare that with a new call. Nothing marks such a number, so a clone
+**Cost:** A fresh start forks once more, and holds one more pid number. A Python clone copies its heap at its first full collection.
+Without the proxies, what a Node import computes between its last `require`, or use of `process`, and its first denied step is repeated in each clone. So the case "computing just before a step is not repeated" now reads the clock through `process`.
+With the lab's Fastify checkout, on Node 20 and 24 and a busy machine, two runs each:
+
+| | Before | After |
+|---|---|---|
+| The template's CPU | 1.6 to 1.9 s | 2.5 to 3.5 s |
+| Its peak memory | 83 to 101 MB | 93 to 114 MB |
+| A clone's CPU, up to its first answer | 85 to 127 ms | 91 to 171 ms, with the same median |
+| A clone's own memory | 13 to 14 MB | 13 to 16 MB |
+
+One bundle of 8.4 MB took 1.3 s and 133 MB to compile, where it had taken 0.6 s and 171 MB.
+
+## Open
+
+**Addresses and hash seeds** can't differ while any of an import is shared. The import may have kept `hash('a')` or `id(x)` as a plain number, and a handler may compare that with a new call. Nothing marks such a number, so a clone
 that changed its seed would fail that comparison, which holds in every fresh process. Ending the sharing at the first such call ends it [within botocore](fetched_seed_repeats_in_clones.md), and a set's order would still give the seed away.
+`test_default_clones_differ_in_their_hashes_or_addresses_as_fresh_processes_do` is expected to fail.
 
-**Test:** "a file in tmp is no older than a time taken before it", "the loop has not started in the future" and `each_clone_has_its_own_multiprocessing_key_and_can_start_the_imports_process`. Also `a_throw_after_the_callback_fails_the_invoke_only_from_node_24_on`.
-`test_a_clone_shows_no_trace_of_its_template`, one case of `test_a_signal_for_the_runtimes_group_reaches_it`, and `test_default_clones_differ_in_their_hashes_or_addresses_as_fresh_processes_do` are expected to fail.
+**Some of Node's functions are still ours,** which only `toString` or `isProxy` shows. `Math.random` must be: V8's own makes no system call and has no hook, so a template could not see a draw, and every clone would repeat it. The same holds for `Atomics.wait`.
+`randomUUID` is wrapped so that a stored ID is each clone's own, and `vm`'s functions so that new contexts get that `Math.random`. The last case of `test_a_node_clones_functions_are_nodes_own` is expected to fail.
 
-**Cost:** Nothing.
+**The pid is 4, not 2.** No sandbox has a pid of its own either way, and Lambda promises none. Some libraries notice a fork only by the pid, so a SnapStart clone's must differ from its template's.
+
+**A Node handler fails if it throws `null`, or can never settle,** in fresh processes too. Before Node 24, Lambda reports success. Such a handler has given no answer, so no rule can both follow Lambda and never report success for a run that did not finish.
+
+**[The timeout includes a cold start](timeout_includes_cold_start.md),** in fresh processes too.

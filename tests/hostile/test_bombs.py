@@ -1,12 +1,13 @@
 """A function gets no more than its share of anything, and nothing once its invoke is over."""
 
 import os
+import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import eventually
+from harness import eventually, run, skip_unless
 from harness.hostile import Function, printed
 
 pytestmark = pytest.mark.xdist_group("hostile")
@@ -37,6 +38,22 @@ def test_a_tenant_at_its_limit_holds_at_most_half_of_the_machines_pid_numbers(fr
     assert len(pids) > 10 and len(numbers) > 2 * len(pids)
     held_at_the_limit = len(numbers) / len(pids) * int(function.tenants_pid_limit().read_text())
     assert held_at_the_limit <= int(Path("/proc/sys/kernel/pid_max").read_text()) / 2
+
+
+def test_a_workers_sandboxes_can_hold_only_seven_eighths_of_the_pid_numbers(fresh):
+    """The kernel counts those itself, so this holds while the worker is paused."""
+    setting = "/proc/sys/kernel/pid_max"
+    skip_unless(os.geteuid() == 0, "entering a pid namespace takes root")
+    machines = int(Path(setting).read_text())
+    is_own = int(run("unshare", "--pid", "--fork", "cat", setting).stdout) != machines
+    skip_unless(is_own, "it takes Linux 6.14, and a pid_max below the highest")
+    function = fresh()
+    function.got("nothing")
+    keeper = function.pids()[0]
+    while not re.search(r"^NSpid:\t\d+\t1$", status := Path(f"/proc/{keeper}/status").read_text(), re.M):
+        keeper = re.search(r"^PPid:\t(\d+)", status, re.M)[1]
+
+    assert int(run("nsenter", "--pid", "--target", keeper, "cat", setting).stdout) == machines // 8 * 7
 
 
 def test_a_fork_bomb_dies_with_its_invoke(fresh):

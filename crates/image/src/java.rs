@@ -1,22 +1,16 @@
 //! What a Java image has besides Debian's packages: AWS's runtime interface client, and a script that starts it.
 
-use std::fs::{self, File};
-use std::io::Write;
+use std::fs;
 use std::path::Path;
-use std::process::Command;
 
 use anyhow::Result;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use ring::digest::{SHA1_FOR_LEGACY_USE_ONLY, digest};
-use zip::write::SimpleFileOptions;
-use zip::{ZipArchive, ZipWriter};
 
-use crate::recipe::{JAVA_BOOTSTRAP, JAVA_FAULT_HANDLER, Recipe};
-use crate::{download, run, tree};
+use crate::recipe::{JAVA_BOOTSTRAP, Recipe};
+use crate::{download, tree};
 
 const KEY_STORE: &str = "/etc/ssl/certs/java/cacerts";
-const FAULT_HANDLER: &str =
-    "com/amazonaws/services/lambda/runtime/api/client/LambdaRequestHandler$UserFaultHandler.class";
 
 /// `authorities` are the certificates to trust, in PEM.
 pub fn add(
@@ -35,40 +29,11 @@ pub fn add(
     tree::write_script(root, "/var/runtime/bootstrap", JAVA_BOOTSTRAP)?;
 
     report("downloading the runtime interface client");
-    let packages = recipe.packages("maven");
-    let jars = packages.iter().map(|it| download::maven(it, scratch)).collect::<Result<Vec<_>>>()?;
-    let class = compile_fault_handler(&std::env::join_paths(&jars)?, scratch)?;
-    for jar in jars {
+    for package in recipe.packages("maven") {
+        let jar = download::maven(&package, scratch)?;
         let name = jar.file_name().unwrap_or_default().display();
-        copy_with_fault_handler(&jar, &tree::vacate(root, &format!("/var/runtime/lib/{name}"))?, &class)?;
+        fs::copy(&jar, tree::vacate(root, &format!("/var/runtime/lib/{name}"))?)?;
     }
-    Ok(())
-}
-
-/// With the Java that runs Maven.
-fn compile_fault_handler(class_path: &std::ffi::OsStr, scratch: &Path) -> Result<Vec<u8>> {
-    let source = scratch.join("LambdaRequestHandler.java");
-    fs::write(&source, JAVA_FAULT_HANDLER)?;
-    let home = std::env::var_os("JAVA_HOME").filter(|home| !home.is_empty());
-    let mut javac = Command::new(home.map_or("java".into(), |home| Path::new(&home).join("bin/java")));
-    javac.args(["-m", "jdk.compiler/com.sun.tools.javac.Main"]);
-    javac.args("-source 8 -target 8 -proc:none -Xlint:all,-options,-path -Werror -d . -classpath".split(' '));
-    run(javac.arg(class_path).arg(source).current_dir(scratch))?;
-    Ok(fs::read(scratch.join(FAULT_HANDLER))?)
-}
-
-fn copy_with_fault_handler(jar: &Path, copy: &Path, class: &[u8]) -> Result<()> {
-    let (mut jar, mut copy) = (ZipArchive::new(File::open(jar)?)?, ZipWriter::new(File::create(copy)?));
-    let replaced = jar.index_for_name(FAULT_HANDLER);
-    for index in 0..jar.len() {
-        if replaced == Some(index) {
-            copy.start_file(FAULT_HANDLER, SimpleFileOptions::default())?;
-            copy.write_all(class)?;
-        } else {
-            copy.raw_copy_file(jar.by_index_raw(index)?)?;
-        }
-    }
-    copy.finish()?;
     Ok(())
 }
 

@@ -25,7 +25,6 @@ pub const NODE_SDK_LOCK: &str = source!("node-sdk/package-lock.json");
 /// A link from where `require` looks last, to the layers. It serves every `Worker` and child process, whatever `NODE_PATH` says.
 pub const NODE_LAYERS_LINK: [&str; 2] = ["/usr/lib/node", "/opt/nodejs/node_modules"];
 pub const JAVA_BOOTSTRAP: &str = source!("java-bootstrap");
-pub const JAVA_FAULT_HANDLER: &str = source!("LambdaRequestHandler.java");
 
 pub struct Recipe {
     pub runtime: Runtime,
@@ -71,7 +70,7 @@ impl Recipe {
         let other_inputs = match self.runtime.language() {
             Language::Python => PYTHON_SDK,
             Language::Node => &[NODE_SDK_LOCK, &NODE_LAYERS_LINK.concat()].concat(),
-            Language::Java => &[JAVA_BOOTSTRAP, JAVA_FAULT_HANDLER].concat(),
+            Language::Java => JAVA_BOOTSTRAP,
             Language::Provided | Language::Other => "",
         };
         let inputs = [FORMAT, &self.locks.concat(), other_inputs].concat();
