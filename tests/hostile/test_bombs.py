@@ -110,8 +110,8 @@ def test_more_sandboxes_win_a_tenant_no_more_cpu(cluster, sandbox_kind):
         alone, *crowd = (cpu_ticks(pid) - ticks for pid, ticks in zip(pids, before, strict=True))
         for pid in pids:
             marker(pid, "competing").unlink()
-        for run in runs:
-            run.result()
+        for invoke in runs:
+            invoke.result()
     assert sum(crowd) > 0 and alone > sum(crowd) / 2.5
 
 
