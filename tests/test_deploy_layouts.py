@@ -1,5 +1,8 @@
 """A project in any usual layout goes live with the files and the meaning that it has on its developer's machine, or is refused."""
 
+import json
+import shutil
+
 import pytest
 from harness import run
 from test_commands import answer_with, cli, deploy_with, folder, refusal, write  # noqa: F401
@@ -161,3 +164,64 @@ def test_a_generated_source_may_be_found_by_paths_from_outside_the_project(tenan
     done = deploy_typescript(tenant, folder, {"index.ts": handler})
 
     assert done.returncode == 0, done.stderr
+
+
+def test_typescript_modules_and_packages_run_in_the_order_of_their_imports(tenant, cli, folder, tmp_path):
+    def running(name, imports="", rest=""):
+        return f"{imports}\n(globalThis.ran ??= []).push('{name}');\n{rest}"
+
+    for name in "dotenv", "config", "orm":
+        manifest = {"name": name, "version": "1.0.0", "type": "module"}
+        write(
+            folder / name,
+            {
+                "package.json": manifest,
+                "index.js": running(name, rest="export let n = 1; export const add = () => n++"),
+            },
+        )
+    wanted = {name: f"file:{name}" for name in ["dotenv", "config", "orm"]}
+    write(folder, {"package.json": {"type": "module", "sideEffects": False, "dependencies": wanted}})
+    imports = "import 'dotenv'; import './env'; import { n, add } from 'config'; export type { Row } from './models';"
+    handler = "export const handler = async () => [globalThis.ran, add(), n, import.meta.dirname, (await import('./late')).n]"
+    files = {
+        "index.ts": running("index", imports + "import './models'; import './seat';", handler),
+        "env.ts": running("env", "import { Type } from 'orm';", "let it: Type"),
+        "models.ts": "export * from './row'",
+        "row.ts": running("row", "import 'orm'; import './seat';", "export type Row = string"),
+        "seat.ts": running("seat", "import './row';"),
+        "late.ts": running("late", "import './env';", "export const n = 7"),
+    }
+    deploy_typescript(tenant, folder, files)
+
+    order = ["dotenv", "env", "config", "orm", "seat", "row", "index", "late"]
+    assert cli("invoke")["result"] == [order, 1, 2, "/var/task/src", 7]
+    elsewhere = shutil.copytree(folder, tmp_path / "deeper/down")
+    assert json.loads(tenant.cli("deploy", "--json", cwd=elsewhere).stdout)["version"] == "1"
+
+
+def test_what_git_ignores_beyond_a_link_or_in_another_repository_is_left_out(cli, folder):
+    cli("init")
+    write(folder.parent, {"common/prices.txt": "", "common/key.txt": "", ".gitignore": "/common/key.txt"})
+    write(folder, {"inner/seats.txt": "", "inner/key.txt": ""})
+    for repository in folder.parent, folder / "inner":
+        run("git", "init", "--quiet", cwd=repository)
+    write(folder, {"inner/.git/info/exclude": "key.txt"})
+    (folder / "linked").symlink_to("../common")
+    answer_with(folder, FILES.format("*/*.txt"))
+
+    assert deployed(cli) == ["inner/seats.txt", "linked/prices.txt"]
+
+
+@pytest.mark.parametrize(
+    "wanted, reason",
+    [
+        ('["Shop[db]"]', "names the project itself"),
+        ('["prices"]\n[tool.poetry.dependencies]\nprices = "1.0"', "lists its dependencies elsewhere"),
+    ],
+)
+def test_dependencies_that_would_be_read_wrongly_are_refused(tenant, cli, folder, wanted, reason):
+    cli("init")
+    (folder / "requirements.txt").unlink(missing_ok=True)
+    write(folder, {"pyproject.toml": f'[project]\nname = "shop"\nversion = "1"\ndependencies = {wanted}'})
+
+    assert reason in refusal(tenant, folder)

@@ -26,6 +26,8 @@ pub struct Rules {
     gits: Vec<List>,
     /// The paths that follow a `!` in `own`.
     included: Vec<PathBuf>,
+    /// Each link or nested repository on the way here, where it really is, and the rules that apply there.
+    elsewhere: Vec<Rc<(PathBuf, PathBuf, Rules)>>,
     ignores_case: bool,
     has_asked_git: bool,
 }
@@ -71,8 +73,23 @@ impl Rules {
         Ok(rules)
     }
 
+    /// Adds what git ignores in a folder that it does not enter from here: one beyond a link, or another repository.
+    pub fn entering(&self, folder: &Path) -> Result<Self> {
+        let mut rules = self.clone();
+        if folder.is_symlink() || folder.join(".git").exists() {
+            let real = folder.canonicalize()?;
+            let theirs = Self::around(&real)?;
+            rules.elsewhere.push((composed(folder), real, theirs).into());
+        }
+        rules.within(folder)
+    }
+
     pub fn judge(&self, path: &Path, is_folder: bool) -> Verdict {
         let path = &composed(path);
+        let is_ignored_there = |(folder, real, rules): &(PathBuf, PathBuf, Rules)| {
+            path.strip_prefix(folder)
+                .is_ok_and(|it| rules.judge(&real.join(it), is_folder) != Verdict::Deployed)
+        };
         let ignores = |lists: &[List]| {
             let mut matches = lists.iter().rev().map(|list| list.matched(path, is_folder));
             matches.find(|found| !found.is_none()).map(|found| found.is_ignore())
@@ -85,6 +102,7 @@ impl Rules {
             None if ignores(&self.inherited).or_else(|| ignores(&self.gits)) == Some(true) => {
                 Verdict::IgnoredByGit
             }
+            None if self.elsewhere.iter().any(|it| is_ignored_there(it)) => Verdict::IgnoredByGit,
             None => Verdict::Deployed,
         }
     }

@@ -1,6 +1,5 @@
 //! What a tenant asks of a cluster, with the key in its environment.
 
-mod bundle_checks;
 mod deploy;
 mod events;
 mod history;

@@ -75,7 +75,7 @@ impl Listing {
             place.display()
         );
         self.above.push(real);
-        let rules = rules.within(place)?;
+        let rules = if folder.parent().is_some() { rules.entering(place)? } else { rules.within(place)? };
         for entry in fs::read_dir(place).with_context(reading)? {
             let name = entry.with_context(reading)?.file_name();
             let (source, path) = (place.join(&name), folder.join(&name));

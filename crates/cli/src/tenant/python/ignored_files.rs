@@ -84,7 +84,7 @@ impl Judge {
     fn rules_in(&mut self, folder: &Path) -> Result<&Rules> {
         if !self.rules.contains_key(folder) {
             let outer = folder.parent().map(|parent| self.rules_in(parent).cloned()).transpose()?;
-            self.rules.insert(folder.into(), outer.unwrap_or_default().within(folder)?);
+            self.rules.insert(folder.into(), outer.unwrap_or_default().entering(folder)?);
         }
         Ok(&self.rules[folder])
     }

@@ -88,10 +88,25 @@ pub fn dependencies(folder: &Path) -> Result<Option<String>> {
     {
         bail!("{file} lists dependencies, {EXPORT}");
     }
-    let in_poetrys_table = tool.get("poetry").is_some_and(|poetry| poetry.get("dependencies").is_some());
+    let poetrys = tool.get("poetry").and_then(|poetry| poetry.get("dependencies"));
+    let in_poetrys_table = poetrys.is_some();
+    let has_version = |(name, wanted): (&String, &toml::Value)| {
+        name != "python" && (!wanted.is_table() || wanted.get("version").is_some())
+    };
+    let has_poetrys_versions =
+        poetrys.and_then(|it| it.as_table()).is_some_and(|it| it.iter().any(has_version));
+    let is_own = |line: &&String| {
+        let name = line.trim().split(|it: char| !it.is_alphanumeric() && !"-_.".contains(it)).next();
+        name.map(package_name) == project.name.as_deref().map(package_name)
+    };
+    if let Some(line) = project.dependencies.iter().find(is_own) {
+        bail!("{line} in {FILE} names the project itself, {EXPORT}");
+    }
     let is_dynamic = project.dynamic.iter().any(|field| field == "dependencies");
     ensure!(
-        !(is_dynamic || project.dependencies.is_empty() && in_poetrys_table),
+        !(is_dynamic
+            || has_poetrys_versions && !LOCK_FILES.iter().any(has)
+            || project.dependencies.is_empty() && in_poetrys_table),
         "{FILE} lists its dependencies elsewhere, {EXPORT}"
     );
     Ok((!project.dependencies.is_empty()).then(|| project.dependencies.join("\n")))

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, bail, ensure};
 use serde_json::Value;
 
-use super::ignore_rules::IGNORE_FILE;
 use crate::files;
+use crate::tenant::ignore_rules::IGNORE_FILE;
 
 const OWN_LOCATION: [&str; 4] = ["__dirname", "__filename", "import.meta", "require.resolve(\"."];
 const MAX_EXTENDED: usize = 16;

@@ -1,5 +1,8 @@
 //! Compiles a handler that is written in TypeScript, with esbuild. Like SAM and CDK, it does not check types.
 
+mod checks;
+mod order;
+
 use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::symlink;
@@ -11,7 +14,7 @@ use ignore::WalkBuilder;
 use indicatif::ProgressBar;
 use serde_json::Value;
 
-use super::bundle_checks::{self, may_have_renamed, source_of};
+use self::checks::{may_have_renamed, source_of};
 use super::ignore_rules::IGNORE_FILE;
 use super::pack::output;
 use crate::files;
@@ -31,14 +34,19 @@ const COMMON_JS_NAMES: [&str; 3] = [
 /// A handler and the project's other sources. Packages are not bundled, because those with native code or data files
 /// would break.
 pub struct Bundle {
-    source: PathBuf,
-    is_module: bool,
+    handler: Handler,
     inputs: BTreeSet<PathBuf>,
+}
+
+struct Handler {
+    source: PathBuf,
+    export: String,
+    is_module: bool,
 }
 
 /// Bundles the handler, if it is TypeScript.
 pub fn compile(folder: &Path, handler: &str, stage: &Path, progress: &ProgressBar) -> Result<Option<Bundle>> {
-    let module = handler.rsplit_once('.').map_or(handler, |(module, _)| module);
+    let (module, export) = handler.rsplit_once('.').unwrap_or((handler, ""));
     let file = |extension: &str| PathBuf::from(format!("./{module}.{extension}"));
     let exists = |extension: &&str| stage.join(file(extension)).exists();
     let Some(extension) = ["ts", "mts", "cts"].into_iter().find(exists) else { return Ok(None) };
@@ -46,9 +54,9 @@ pub fn compile(folder: &Path, handler: &str, stage: &Path, progress: &ProgressBa
         return Err(ambiguous(&file(compiled), &file(extension)));
     }
     let is_module = extension == "mts" || (extension == "ts" && has_module_type(stage, &file(extension))?);
-    let source = file(extension);
-    let inputs = run_esbuild(folder, &source, is_module, stage, progress)?;
-    Ok(Some(Bundle { source, is_module, inputs }))
+    let handler = Handler { source: file(extension), export: export.into(), is_module };
+    let inputs = run_esbuild(folder, &handler, stage, progress)?;
+    Ok(Some(Bundle { handler, inputs }))
 }
 
 impl Bundle {
@@ -65,7 +73,7 @@ impl Bundle {
         let Some(changed) = self.inputs.iter().chain(&staged).find(is_changed) else { return Ok(()) };
         let again = || {
             let twin = self.make_twin(folder, stage, &staged)?;
-            let inputs = run_esbuild(&twin, &self.source, self.is_module, stage, progress)?;
+            let inputs = run_esbuild(&twin, &self.handler, stage, progress)?;
             let is_original = |input: &PathBuf| {
                 twin.join(input)
                     .canonicalize()
@@ -81,8 +89,9 @@ impl Bundle {
     }
 
     fn staged_sources(&self, stage: &Path) -> Result<Vec<PathBuf>> {
-        let outputs =
-            ["mjs", "cjs", "mjs.map", "cjs.map"].map(|it| stage.join(self.source.with_extension(it)));
+        let bundle = |extension| stage.join(self.handler.source.with_extension(extension));
+        let mut outputs = order::parts_of(&bundle("mjs"))?;
+        outputs.extend(["mjs", "cjs", "mjs.map", "cjs.map"].map(bundle));
         let mut walk = WalkBuilder::new(stage);
         walk.standard_filters(false).follow_links(true).filter_entry(|it| it.file_name() != "node_modules");
         let paths = walk.build().map(|entry| Ok(entry?.into_path())).collect::<Result<Vec<_>>>()?;
@@ -128,47 +137,57 @@ impl Bundle {
 /// Writes the bundle into the stage, and returns its sources.
 fn run_esbuild(
     folder: &Path,
-    source: &Path,
-    is_module: bool,
+    Handler { source, export, is_module }: &Handler,
     stage: &Path,
     progress: &ProgressBar,
 ) -> Result<BTreeSet<PathBuf>> {
     progress.set_message("Compiling TypeScript");
-    let (format, extension) = if is_module { ("esm", "mjs") } else { ("cjs", "cjs") };
-    let (folder, bundle, inputs) = (
+    let (format, extension) = if *is_module { ("esm", "mjs") } else { ("cjs", "cjs") };
+    let (folder, bundle, report) = (
         folder.canonicalize()?,
         stage.join(source.with_extension(extension)),
-        stage.with_file_name("inputs.json"),
+        stage.with_file_name("report.json"),
     );
-
-    let own = folder.join("node_modules/.bin/esbuild");
-    let mut esbuild = Command::new(if own.exists() { &own } else { Path::new("npx") });
-    if !own.exists() {
-        esbuild.args(["--yes", ESBUILD]);
-    }
-    esbuild.arg(source).arg(format!("--outfile={}", bundle.display())).arg(format!("--format={format}"));
-    esbuild.args(["--bundle", "--packages=external", "--platform=node", "--target=node20"]);
-    esbuild.args(["--sourcemap", "--log-level=warning"]).arg(format!("--metafile={}", inputs.display()));
-    esbuild.arg("--log-override:empty-glob=error");
-    esbuild.args(COMMON_JS_NAMES.iter().filter(|_| is_module));
-    // In the project's own folder, where it finds the files that `tsconfig.json` extends.
-    let warnings =
-        String::from_utf8_lossy(&output(esbuild.current_dir(&folder))?.stderr).trim_end().to_owned();
+    let esbuild = || {
+        let own = folder.join("node_modules/.bin/esbuild");
+        let mut esbuild = Command::new(if own.exists() { &own } else { Path::new("npx") });
+        if !own.exists() {
+            esbuild.args(["--yes", ESBUILD]);
+        }
+        esbuild.args(["--bundle", "--packages=external", "--platform=node", "--target=node20"]);
+        esbuild.args(["--sourcemap", "--ignore-annotations", "--log-level=warning"]);
+        esbuild.args([format!("--format={format}"), format!("--metafile={}", report.display())]);
+        esbuild.args(["empty-glob", "call-import-namespace"].map(|it| format!("--log-override:{it}=error")));
+        esbuild.args(COMMON_JS_NAMES.iter().filter(|_| *is_module));
+        // In the project's own folder, where it finds the files that `tsconfig.json` extends.
+        esbuild.current_dir(&folder);
+        esbuild
+    };
+    order::parts_of(&bundle)?.iter().try_for_each(fs::remove_file)?;
+    let mut whole = esbuild();
+    whole.arg(source).arg(format!("--outfile={}", bundle.display()));
+    let warnings = String::from_utf8_lossy(&output(&mut whole)?.stderr).trim_end().to_owned();
     ensure!(!warnings.contains("Cannot find base config file"), "esbuild failed:\n{warnings}");
     if !warnings.is_empty() {
         progress.suspend(|| note!("{warnings}"));
     }
-    let inputs = files::read_json::<Value>(&inputs)?["inputs"].take();
-    let inputs: BTreeSet<_> =
-        inputs.as_object().into_iter().flatten().map(|(path, _)| PathBuf::from(path)).collect();
-    let text = fs::read_to_string(&bundle)?;
-    bundle_checks::check(&text, &inputs, source.strip_prefix(".")?, &folder)?;
+    let (text, handler) = (fs::read_to_string(&bundle)?, source.strip_prefix(".")?);
+    let found = files::read_json::<order::Report>(&report)?;
+    let inputs: BTreeSet<_> = found.inputs.keys().map(PathBuf::from).collect();
+    checks::check(&text, &inputs, handler, &folder)?;
     inputs.iter().try_for_each(|input| check_input(input, &folder, stage))?;
+
     // Only if it must be, since a function that is sent elsewhere as text, as Puppeteer's are, then lacks esbuild's helper.
-    if may_have_renamed(&text) {
-        output(esbuild.arg("--keep-names"))?;
+    let keep_names = may_have_renamed(&text).then_some("--keep-names");
+    if let Some(loader) = order::loader(&text, &found, export).filter(|_| *is_module) {
+        order::split(esbuild().args(keep_names), &loader, &bundle, &report)?;
+    } else if keep_names.is_some() {
+        output(whole.args(keep_names))?;
     }
-    make_map_portable(&bundle.with_added_extension("map"), &folder, stage)?;
+    let outputs = order::parts_of(&bundle)?.into_iter().chain([bundle.with_added_extension("map")]);
+    for map in outputs.filter(|path| path.extension().is_some_and(|extension| extension == "map")) {
+        make_map_portable(&map, &folder, stage)?;
+    }
     Ok(inputs)
 }
 

@@ -1,0 +1,21 @@
+# A TypeScript ES project's packages ran before the modules that it imports first
+
+**Found by** a model testing the clients.
+
+**Showed:** With `import './env.js'; import config from 'config'`, a function used its test database. With `"sideEffects": false`, an import was dropped. 0.3.0 does the same.
+
+**Cause:** Packages stay outside the bundle, and Node loads all of a file's imports before its first line.
+
+**Fix:** If one of the project's modules comes before a package, esbuild splits the bundle into a part for each module. The handler's file then imports parts and packages in Node's order. Annotations are ignored, as Node ignores them.
+
+| Other ways | Why not |
+|---|---|
+| Take the order from the bundle's text | Built, and wrong: esbuild prints a module's imports after all of its dependencies |
+| Turn each `import` of a package into `await import()` | It loses live bindings, and the error for a name that a package lacks |
+| Compile each file alone | Imports without extensions, `paths` and re-exported types would all need rewriting |
+
+**Left:** A cycle of modules is one part, so the packages that it imports still load before its first line.
+
+**Test:** `test_deploy_layouts.py::test_typescript_modules_and_packages_run_in_the_order_of_their_imports`.
+
+**Cost:** A second run of esbuild, and up to two files to load for each module. Neither was timed.
