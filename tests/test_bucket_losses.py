@@ -2,8 +2,10 @@
 
 import os
 import time
+from pathlib import Path
 
-from harness import SAMPLE, Caller, at_once, eventually, returning, zip_of
+import pytest
+from harness import INVOKE, SAMPLE, Caller, at_once, eventually, returning, zip_of
 from harness.bucket import bucket_down, stored_zips
 from harness.clocks import restart_with_clock
 from harness.etcd import SMALL
@@ -188,3 +190,23 @@ def test_that_cluster_has_the_later_lines_too_and_the_longer_retention(garage, o
     del tenant.env
     eventually(lambda: "after the backup" in tenant.cli("logs", "sample", check=False).stdout)
     assert [it["retentionInDays"] for it in tenant.connect("logs").describe_log_groups()["logGroups"]] == [30]
+
+
+@pytest.mark.parametrize(
+    "lose", [Path.unlink, lambda file: file.write_bytes(file.read_bytes()[::-1])], ids=["lost", "damaged"]
+)
+def test_one_tenants_bad_zip_is_named_and_stops_no_backup_or_restore(lose, own_cluster, tmp_path):
+    old = own_cluster(*SMALL)
+    unlucky, tenant = old.new_tenant(), old.new_tenant()
+    unlucky.deploy(runtime="nodejs22.x")
+    (file,) = stored_zips(old)
+    tenant.deploy(code=returning(7))
+    lose(file)
+
+    assert f"{file.name} of the tenant {unlucky.name}" in old.cli("backup", tmp_path / "backup").stdout
+
+    old.down()
+    new = own_cluster(*SMALL)
+    new.cli("restore", tmp_path / "backup", "--seal-key", old.dir / "secrets/seal.key")
+    follow(tenant, new)
+    eventually(lambda: tenant.http("POST", INVOKE).data == b"7")

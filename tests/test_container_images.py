@@ -586,3 +586,8 @@ def test_deploying_an_image_again_stores_the_parts_that_the_bucket_has_lost(tena
     deploy(tenant, uri, "again")
 
     assert parts and parts <= stored_zips(tenant.cluster)
+
+    sound = (part := parts.pop()).read_bytes()
+    part.write_bytes(sound[::-1])
+    deploy(tenant, uri, "once-more")
+    assert part.read_bytes() == sound

@@ -13,3 +13,6 @@
 A folder is watched in the same way (`nor_for_a_folder_that_does`). One that answers lookups and takes no write keeps its total time, since a probe that wrote would wait behind a slow disk's large writes.
 
 **Not ours:** How fast Garage refills an emptied node is Garage's setting, which `docs/bucket.md` gives.
+
+**A fault in that fix,** found by a model testing the operator's tools: with one Garage node dead and two hung, a deploy of 30 MB got 500 after 45 s. A refused connection made the probe fail in place of timing out, and only timeouts counted.
+A write now ends when no probe has succeeded for 8 s, its spare ends with it, and a deploy stores for at most 35 s. The test is `nor_for_one_of_which_a_node_is_dead_and_the_rest_hang`.

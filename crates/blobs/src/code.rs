@@ -8,11 +8,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use bucket::Bucket;
+use bucket::{Bucket, Damage};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use linux::Spool;
 use model::{Code, NodeConfig, Role};
+use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -28,6 +29,9 @@ const UNREACHABLE_AFTER: Duration = Duration::from_secs(3);
 const RETRY_FOR: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Bounds the chunks that are being read only to be checked.
+static CHECKS: Semaphore = Semaphore::const_new(2 * CHUNKS_IN_FLIGHT);
 
 #[derive(Clone)]
 pub struct CodeStore(Arc<Inner>);
@@ -134,11 +138,39 @@ impl CodeStore {
             .unwrap_or(false)
     }
 
+    /// The same, or else whether one of them is damaged. That takes reading them all.
+    pub async fn lacks_or_has_damaged_any(&self, codes: Vec<Code>) -> bool {
+        if self.lacks_any(codes.clone()).await {
+            return true;
+        }
+        let check = |(code, index)| async move {
+            let _turn = CHECKS.acquire().await;
+            let sealed =
+                timeout(UNREACHABLE_AFTER, self.read_chunk(EncryptedBlob::of(code), index)).await??;
+            let Some(sealed) = sealed else { return Ok(()) };
+            spawn_blocking(move || encrypted::open_chunk(code, index, &sealed))
+                .await?
+                .map(drop)
+                .context(corrupt(code))
+        };
+        let chunks = codes
+            .into_iter()
+            .flat_map(|code| (0..EncryptedBlob::of(code).chunks()).map(move |index| (code, index)));
+        let checked = stream::iter(Vec::from_iter(chunks))
+            .map(check)
+            .buffer_unordered(CHUNKS_IN_FLIGHT)
+            .try_collect::<()>()
+            .await;
+        checked.is_err_and(|error| error.is::<Damage>())
+    }
+
     /// Opened, and checked against its hash.
     pub async fn get(&self, code: Code) -> Result<Bytes> {
         let zip =
             wherever_it_is(EncryptedBlob::of(code), || self.get_from_bucket(code), self.0.old.get(code));
-        zip.await.inspect(|zip| metrics::counter!(FETCHED_BYTES).increment(zip.len() as u64))
+        zip.await
+            .inspect_err(|error| _ = bucket::damage::report_if_corrupt(error))
+            .inspect(|zip| metrics::counter!(FETCHED_BYTES).increment(zip.len() as u64))
     }
 
     /// Still sealed.
@@ -157,14 +189,14 @@ impl CodeStore {
         for index in 0..blob.chunks() {
             let Some(sealed) = reads.try_next().await?.flatten() else { return Ok(None) };
             let open = move || {
-                let chunk = encrypted::open_chunk(code, index, &sealed)?;
+                let chunk = encrypted::open_chunk(code, index, &sealed).context(corrupt(code))?;
                 check.push(&chunk);
                 zip.write_all(&chunk)?;
                 anyhow::Ok((zip, check))
             };
             (zip, check) = spawn_blocking(open).await??;
         }
-        check.finish()?;
+        check.finish().context(corrupt(code))?;
         Ok(Some(zip.into_bytes()?))
     }
 
@@ -211,9 +243,13 @@ impl CodeStore {
         };
         self.0.is_reachable.store(chunk.is_ok(), Relaxed);
         let chunk = chunk?;
-        ensure!(chunk.as_ref().is_none_or(|it| it.len() == span.len()), "{} is cut short", blob.key());
+        ensure!(chunk.as_ref().is_none_or(|it| it.len() == span.len()), Damage::Corrupt(blob.key()));
         Ok(chunk)
     }
+}
+
+fn corrupt(code: Code) -> Damage {
+    Damage::Corrupt(EncryptedBlob::of(code).key())
 }
 
 /// `None` if the bucket has no such object.
@@ -251,7 +287,7 @@ async fn wherever_it_is<F: Future<Output = Result<Option<Bytes>>>>(
     loop {
         match in_bucket().await? {
             None if began.elapsed() < RETRY_FOR => sleep(RETRY_DELAY).await,
-            found => return found.with_context(|| format!("the bucket lacks {}", blob.key())),
+            found => return found.with_context(|| Damage::Missing(blob.key())),
         }
     }
 }

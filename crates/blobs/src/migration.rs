@@ -45,7 +45,7 @@ impl OldStore {
         Self { config: config.clone(), servers: OnceLock::new() }
     }
 
-    fn has_every_server(&self) -> bool {
+    pub fn has_every_server(&self) -> bool {
         let servers = self.servers.get().and_then(Option::as_ref);
         servers.is_some_and(|servers| servers.iter().all(|server| server.current().is_some()))
     }

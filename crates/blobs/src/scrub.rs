@@ -18,7 +18,7 @@ pub fn start(bucket: Bucket, mirror: Mirror, settings: &Settings) {
 
 async fn check_all(bucket: Bucket, catalog: Arc<Catalog>) {
     // A set's order is random, so nodes and restarts cover different parts.
-    for code in bucket::heaps::compute(move || HashSet::<_>::from_iter(catalog.uploads())).await {
+    for code in bucket::heaps::compute(move || HashSet::<_>::from_iter(catalog.blobs())).await {
         if let Err(error) = check(&bucket, code).await
             && !bucket::damage::report(&error)
         {

@@ -46,6 +46,7 @@ const USUAL_BYTES: u64 = 8 << 20;
 /// Longer than any caller waits.
 pub const MAX_WRITE_TIME: std::time::Duration = std::time::Duration::from_secs(600);
 const SILENCE_PROBE_INTERVAL: std::time::Duration = std::time::Duration::from_secs(1);
+const MAX_SILENCE: std::time::Duration = std::time::Duration::from_secs(8);
 /// Code may not use the last of a folder's disk, which etcd and events may share: this much, or 3/16 of a small one.
 const RESERVE_BYTES: u64 = 384 << 20;
 
@@ -200,14 +201,16 @@ impl Bucket {
         }
     }
 
-    /// A write shows no progress, so small calls beside it tell a busy store from one that hangs.
+    /// A write shows no progress, so small calls beside it tell a busy store from one that hangs or fails.
     async fn until_silent(&self, key: &str) -> Error {
-        loop {
+        let answer = async || {
             tokio::time::sleep(SILENCE_PROBE_INTERVAL).await;
-            if let Err(silence @ Error::Timeout(_)) = self.size(key).await {
-                return silence;
+            while self.size(key).await.is_err() {
+                tokio::time::sleep(SILENCE_PROBE_INTERVAL).await;
             }
-        }
+        };
+        while timeout(MAX_SILENCE, answer()).await.is_ok() {}
+        Error::Timeout(MAX_SILENCE)
     }
 
     /// Returns when none of this node's writes by [`put`](Self::put) is going on, even of those whose calls have ended.
@@ -223,12 +226,18 @@ impl Bucket {
         }
         let second = pin!(self.put(spare, contents.clone()));
         // A second copy stays, so this waits longer than other calls do.
-        match timeout(3 * hedge::hedge_delay(contents.len() as u64), &mut first).await {
-            Ok(outcome) => outcome,
-            Err(_slow) => {
-                self.prefer_another_endpoint();
-                select_ok([first, second]).await.map(drop)
+        let either = async {
+            match timeout(3 * hedge::hedge_delay(contents.len() as u64), &mut first).await {
+                Ok(outcome) => outcome,
+                Err(_slow) => {
+                    self.prefer_another_endpoint();
+                    select_ok([first, second]).await.map(drop)
+                }
             }
+        };
+        tokio::select! {
+            outcome = either => outcome,
+            silence = self.until_silent(key) => Err(silence),
         }
     }
 
@@ -409,6 +418,26 @@ mod tests {
         let outcomes = tokio::join!(write(&busy, 8), write(&hung, 40), hang);
 
         assert!(matches!(outcomes, (Ok(()), Err(Error::Timeout(_)), ())), "{outcomes:?}");
+    }
+
+    #[tokio::test]
+    async fn nor_for_one_of_which_a_node_is_dead_and_the_rest_hang() {
+        let ((_, hung), folder) = (slow_bucket(60), tempfile::tempdir().unwrap());
+        // A link to itself fails every call.
+        std::os::unix::fs::symlink("dead", folder.path().join("dead")).unwrap();
+        let dead = PrefixStore::new(LocalFileSystem::new_with_prefix(folder.path()).unwrap(), "dead");
+        let bucket = Bucket::new(Arc::new([hung.clone() as _, Arc::new(dead) as _]), None, "memory".into());
+        let hang = async {
+            while bucket.writes.is_closed() {
+                tokio::task::yield_now().await;
+            }
+            hung.config_mut(|config| config.wait_get_per_call = Duration::from_secs(60));
+        };
+        let write = bucket.put_either("key", "spare", vec![0; 30 << 20].into());
+
+        let (outcome, ()) = tokio::join!(timeout(Duration::from_secs(40), write), hang);
+
+        assert!(matches!(outcome, Ok(Err(_))), "{outcome:?}");
     }
 
     #[tokio::test]

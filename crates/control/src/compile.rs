@@ -227,7 +227,7 @@ async fn is_result_lost(
     let results =
         account.versions().flat_map(|version| &version.compiled).filter(|it| it.is_of(upload, runtime));
     let zips = HashSet::<_>::from_iter(results.filter_map(|compiled| compiled.zip));
-    control.code.lacks_any(Vec::from_iter(zips)).await
+    control.code.lacks_or_has_damaged_any(Vec::from_iter(zips)).await
 }
 
 fn pending_in(version: &Version) -> impl Iterator<Item = Pending> {

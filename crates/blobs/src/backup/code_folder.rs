@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use std::time::SystemTime;
 
 use anyhow::{Context, Result};
+use bucket::Damage;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use model::Code;
@@ -22,9 +23,9 @@ pub(super) const BLOBS_AT_ONCE: usize = 8;
 pub struct CodeFolder(pub PathBuf);
 
 impl CodeFolder {
-    /// Copies the blobs that are missing or damaged here, and returns how many those were. The others get a new time of
-    /// modification, so a file that is older than the oldest backup is needed by none.
-    pub(super) async fn fill(&self, store: &CodeStore, blobs: HashSet<Code>) -> Result<usize> {
+    /// Copies the blobs that are missing or damaged here, and returns how many those were, and those that the bucket has
+    /// lost. The others get a new time of modification, so a file that is older than the oldest backup is needed by none.
+    pub(super) async fn fill(&self, store: &CodeStore, blobs: HashSet<Code>) -> Result<(usize, Vec<Code>)> {
         DirBuilder::new().recursive(true).mode(0o700).create(&self.0)?;
         let mut blobs = Vec::from_iter(blobs);
         // The new ones go first, since the bucket keeps them for only so long once they are unused.
@@ -32,16 +33,26 @@ impl CodeFolder {
         let keep = async |code| {
             if self.read(code).await.is_ok() {
                 File::open(self.path_of(code))?.set_modified(SystemTime::now())?;
-                return Ok(0);
+                return Ok((0, None));
             }
-            let (folder, zip) = (self.clone(), store.get(code).await?);
+            let (folder, zip) = match store.get(code).await {
+                // A server that is down may have code that has yet to be migrated.
+                Err(error)
+                    if error.downcast_ref().is_some_and(|it| {
+                        matches!(it, Damage::Corrupt(_)) || store.old().has_every_server()
+                    }) =>
+                {
+                    return Ok((0, Some(code)));
+                }
+                zip => (self.clone(), zip?),
+            };
             spawn_blocking(move || folder.write(code, &zip)).await??;
-            self.read(code).await.map(|_| 1)
+            self.read(code).await.map(|_| (1, None))
         };
         let copied: Vec<_> =
             stream::iter(blobs).map(keep).buffer_unordered(BLOBS_AT_ONCE).try_collect().await?;
         File::open(&self.0)?.sync_all()?;
-        Ok(copied.into_iter().sum())
+        Ok((copied.iter().map(|it| it.0).sum(), copied.iter().filter_map(|it| it.1).collect()))
     }
 
     pub(super) fn has(&self, code: Code) -> bool {

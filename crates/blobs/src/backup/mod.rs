@@ -9,7 +9,7 @@ pub mod retentions;
 pub mod revocations;
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io::{Read, Seek, Write};
 use std::path::Path;
 use std::sync::Arc;
@@ -34,6 +34,7 @@ use zip::{ZipArchive, ZipWriter};
 use self::code_folder::BLOBS_AT_ONCE;
 pub use self::code_folder::CodeFolder;
 use self::origin::{Origin, check_region};
+use crate::encrypted::EncryptedBlob;
 use crate::{CodeStore, inheritance};
 
 /// Releases up to 0.3 restore whatever is in this file, and check no version.
@@ -49,6 +50,8 @@ const RESTORED_PATH: &str = "restored";
 const HISTORY_FILE: &str = "history";
 /// Backups up to release 0.3 lack it.
 const LOGS_FILE: &str = "logs.json";
+/// The hashes of the code that the bucket had lost or damaged. Backups up to release 0.3 lack it.
+const LOST_CODE_FILE: &str = "lost-code.json";
 /// Well within what etcd takes in one transaction.
 const RECORDS_PER_WRITE: usize = 100;
 const BYTES_PER_WRITE: usize = 512 << 10;
@@ -71,6 +74,8 @@ pub struct Saved {
     pub left_out: Vec<String>,
     /// The same for logs.
     pub logs_left_out: Vec<String>,
+    /// The same for code, each with what uses it.
+    pub lost_code: Vec<String>,
 }
 
 /// The cluster serves meanwhile.
@@ -98,7 +103,22 @@ pub async fn save(
     }
     archive.write_all(&serde_json::to_vec(&text)?)?;
     let copied = folder.fill(&store, catalog.uploads().collect()).await;
-    let copied = copied.with_context(|| format!("copying code to {}", folder.0.display()))?;
+    let (copied, lost) = copied.with_context(|| format!("copying code to {}", folder.0.display()))?;
+    if !lost.is_empty() {
+        let in_use = HashSet::<_>::from_iter(read_all(&etcd).await?.1.uploads());
+        ensure!(
+            lost.iter().all(|code| in_use.contains(code)),
+            "some code was deleted before it could be copied; try again"
+        );
+        ensure!(
+            lost.len() < in_use.len(),
+            "the bucket has lost or damaged all code, such as {}",
+            describe_lost(lost[0], &catalog)
+        );
+    }
+    archive.start_file(LOST_CODE_FILE, SimpleFileOptions::default())?;
+    serde_json::to_writer(&mut archive, &Vec::from_iter(lost.iter().map(|code| code.hash.to_string())))?;
+    let lost_code = lost.into_iter().map(|code| describe_lost(code, &catalog)).collect();
     let mut left_out = Vec::new();
     if parts.history {
         let history = HistoryBackup::new(config, &folder.0)?.save_what_is_sound().await;
@@ -117,7 +137,14 @@ pub async fn save(
         archive.write_all(&serde_json::to_vec(&saved)?)?;
     }
     archive.finish()?;
-    Ok(Saved { catalog, copied, left_out, logs_left_out })
+    Ok(Saved { catalog, copied, left_out, logs_left_out, lost_code })
+}
+
+fn describe_lost(code: Code, catalog: &Catalog) -> String {
+    let owner = catalog.accounts.values().find(|account| account.zips().contains(&code));
+    let owner =
+        owner.map_or("an added runtime".into(), |account| format!("the tenant {}", account.tenant.name));
+    format!("{} of {owner}", EncryptedBlob::of(code).key())
 }
 
 /// Reads the records in a backup of this cluster as [`restore`] would, and fails wherever that would.
@@ -190,7 +217,9 @@ pub async fn restore(
         return Ok(Restored::Earlier(saved));
     }
     drop((present, catalog));
-    let code = SavedCode { archive: archive.into(), folder, store: &store, names: code_in(&saved) };
+    let lost = read_optional(&mut archive, LOST_CODE_FILE)?.map(|json| serde_json::from_slice(&json));
+    let lost = lost.transpose()?.unwrap_or_default();
+    let code = SavedCode { archive: archive.into(), folder, store: &store, names: code_in(&saved), lost };
     // All of it is checked first, so that a restore does not begin what it can't finish.
     code.for_each(async |_, _| Ok(())).await?;
     if let Some(manifests) = &manifests {
@@ -443,11 +472,16 @@ struct SavedCode<'a, R> {
     /// A cluster that has lost only etcd still has its code.
     store: &'a CodeStore,
     names: HashMap<Code, String>,
+    /// Hashes of code that the saved cluster lacked. It may have been mended since.
+    lost: HashSet<String>,
 }
 
 impl<R: Read + Seek> SavedCode<'_, R> {
     async fn for_each(&self, take: impl AsyncFn(Code, Bytes) -> Result<()>) -> Result<()> {
-        let each = async |(code, name): (&Code, &String)| take(*code, self.read(*code, name).await?).await;
+        let each = async |(code, name): (&Code, &String)| match self.read(*code, name).await {
+            Err(_) if self.lost.contains(&code.hash.to_string()) => Ok(()),
+            zip => take(*code, zip?).await,
+        };
         stream::iter(&self.names).map(each).buffer_unordered(BLOBS_AT_ONCE).try_collect().await
     }
 

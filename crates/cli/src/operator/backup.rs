@@ -41,7 +41,7 @@ impl Backup {
             .with_context(|| format!("writing in {}", folder.display()))?;
         let mut writer = BufWriter::new(draft.as_file());
         let code = self.code.beside(&self.file);
-        let Saved { catalog: saved, copied, left_out, logs_left_out } = blobs::backup::save(
+        let Saved { catalog: saved, copied, left_out, logs_left_out, lost_code } = blobs::backup::save(
             &config,
             &mut writer,
             &code,
@@ -56,6 +56,11 @@ impl Backup {
         for key in left_out {
             say!(
                 "Warning: {key} is damaged or lost in the bucket, so the backup's history lacks its counts."
+            );
+        }
+        for code in lost_code {
+            say!(
+                "Warning: {code} is damaged or lost in the bucket, so the backup lacks it. Deploying it again mends it."
             );
         }
         for key in logs_left_out {

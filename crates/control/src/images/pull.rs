@@ -107,7 +107,12 @@ async fn pull(caller: &Caller, source: PinnedImage) -> Result<Pulled> {
 
 async fn find_whole(caller: &Caller, account: &Account, source: &PinnedImage) -> Option<Pulled> {
     let pulled = find_stored(account, source)?;
-    (!caller.control.code.lacks_any(pulled.image.parts.clone()).await).then_some(pulled)
+    let (store, parts) = (&caller.control.code, pulled.image.parts.clone());
+    // Deploying what is already there is the way to mend it. A rollback does not wait for all of it to be read.
+    let is_repeat = account.functions.values().any(|it| it.latest.code == pulled.code);
+    let is_broken =
+        if is_repeat { store.lacks_or_has_damaged_any(parts).await } else { store.lacks_any(parts).await };
+    (!is_broken).then_some(pulled)
 }
 
 /// It must be from the same repository, or a limited key could get another function's image by serving a copy of its manifest.
@@ -155,12 +160,9 @@ impl StoredParts {
     async fn store_all(&mut self, account: &Account, mut parts: mpsc::Receiver<(Code, Bytes)>) -> Result<()> {
         let in_use = account.zips();
         while let Some((code, part)) = parts.recv().await {
-            let copies = Vec::from_iter(in_use.iter().copied().filter(|it| it.hash == code.hash));
-            if copies.is_empty() {
+            if in_use.iter().all(|it| it.hash != code.hash) {
                 self.parts.push(code);
                 self.control.quotas.check_parts(account, &self.parts).map_err(NotStored)?;
-            } else if !self.control.code.lacks_any(copies).await {
-                continue;
             }
             let stored = self.control.code.put_and_mend(code, part, &in_use).await;
             stored.map_err(|cause| {

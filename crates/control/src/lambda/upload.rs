@@ -4,6 +4,7 @@
 use std::borrow::Cow;
 use std::io::{self, Write};
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
 use base64::prelude::*;
@@ -17,6 +18,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::{Instant, timeout_at};
 
 use crate::caller::{Caller, Saved};
 use crate::compile::{attach, compile_latest};
@@ -24,6 +26,9 @@ use crate::error::{Error, INTERRUPTED, Result, unavailable};
 use crate::liveness::{arrival, regardless_of_client};
 use crate::quotas::Quotas;
 use crate::request;
+
+/// A front-end that has had no answer after 45 s must say that the call may have taken effect.
+const STORE_WITHIN: Duration = Duration::from_secs(35);
 
 /// Where a request has its `ZipFile`.
 #[derive(Clone, Copy)]
@@ -229,9 +234,11 @@ pub async fn store_and_edit<T>(
 }
 
 async fn store_all(caller: &Caller, account: &Account, zips: &[(Code, Bytes)]) -> Result<()> {
+    let deadline = Instant::now() + STORE_WITHIN;
     for (code, zip) in zips {
         let in_use = account.zips();
-        let put = caller.control.code.put_and_mend(*code, zip.clone(), &in_use);
+        let put = timeout_at(deadline, caller.control.code.put_and_mend(*code, zip.clone(), &in_use));
+        let put = async { put.await.unwrap_or_else(|_| Err(anyhow::anyhow!("the bucket is too slow"))) };
         caller.locks.code_stores_outage.wait(arrival(), put).await.map_err(|cause| {
             unavailable("The code could not be stored and nothing was changed; retry later", &cause)
         })?;
