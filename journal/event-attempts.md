@@ -5,7 +5,7 @@
 | Kind | Evidence | Bound |
 |---|---|---|
 | The function failed | The worker says that it threw, exited, failed its init, or timed out after it had had its time | 1 to 3 |
-| Interrupted | It was sent to a worker, and the outcome is unknown or the handler was cut short | The event's age, with back-off from 1 s to 1 minute |
+| Interrupted | It was sent to a worker, and the outcome is unknown or the handler was cut short | The event's age if the tenant has set one, with back-off from 1 s to 1 minute |
 | Init timed out | The worker says that the handler never got the event | 100, with the same back-off |
 | Not started | A throttle, a refusal, or no lease | None: it waits |
 
@@ -51,7 +51,7 @@ A dispatcher's own death is not counted as an interruption. Its successor can't 
 ## Two of those choices were wrong
 
 **Ten interruptions.** We had thought that far more than one machine's failure can cause. On five busy cores, the audit saw 32 sound events reach it. Now interruptions alone give up no event.
-Some bound is still needed, for an event that brings down every worker that it meets: the default age limit applies from the 255th, which takes over four hours of nothing but interruptions.
+For an event that brings down every worker that it meets, we then applied the default age limit from the 255th. That [broke P36](bugs/interrupted_event_expires.md), and has gone too.
 
 **A third of the timeout for a cold start.** A start that the platform had delayed by 0.9 s failed a handler that needed 2.5 s of its 3, and that used an attempt. The lease's end is fixed, but we had missed that the *start* can be refused.
 An event now has the lease's 500 ms of slack to begin in, and 100 ms more. Later than that, its worker refuses it before the handler sees it, and the caller asks again at once and finds the sandbox warm.

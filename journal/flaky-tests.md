@@ -166,7 +166,7 @@ The reader was a model that had written none of them.
 | That lifecycle test kills init (585a9085) | The assertions are the same, and a slow death is added. A kill of the whole cgroup is no longer covered, and can be blamed on the function. By reading, a function that shuts its channel down and dies slowly could pass for killed, until 43a5edb2 | Yes |
 | A slow death (43a5edb2) | Stricter: one that was not killed must be the function's failure | Yes |
 | Idle sandboxes and the last files, new (ffcd5241) | | Unless it takes a minute, after which the small tenant's sandbox counts as unused. It took 8 to 14 s on a busy machine |
-| A batching window of 5 s, not 2 (c35cdaec) | Yes. It asserts the same single batch, and never timed the window | Unless the old poller takes 5 s to hand back its last poll's messages |
+| A batching window of 5 s, not 2 (c35cdaec; it is 2 again) | Yes. It asserts the same single batch, and never timed the window | Unless the old poller takes 5 s to hand back its last poll's messages |
 | Activity and quotas (40e44be7) | Stricter: the neighbour stays, idle | Yes |
 | A clone's limit and tests of blame, without root (4d999ea9, 8e915393) | Unchanged with root. Without it, four tests are skipped | Yes |
 | Lock hoarders, unchanged | | No. Since 65974095 the routine count could kill the large hoarder before memory had grown enough to have the small one counted. No run showed it. A routine kill now has all counted |
@@ -256,6 +256,6 @@ Three models that had written none of them read each change. Most were as strict
 | `test_a_tenants_busy_sandboxes_do_not_starve_the_building_of_its_next` | It takes a 503 for an expired lease, and does not check that the worker stalled | Open |
 | The lab's `stale-host` | A missing lease is no error after a change of owner | Open |
 | `test_a_tenant_that_has_used_its_share_of_controls_cpu_waits_alone` | It no longer shows that cheap calls are charged | Open |
-| Two of Kafka's `LATEST` | A mapping with no stored ends is no longer tested after an upgrade has been finished | Open |
-| The machine's own kill for memory | Unlike its old script, it does not check that an event runs again | Open |
+| Two of Kafka's `LATEST` | A mapping with no stored ends is no longer tested after an upgrade has been finished | Tested on both sides of the finish, also in a group with some offsets. There a partition without one is read from its oldest record, where the old test skipped it: 0.3.0's commits look like any tool's, so it can't be told from a partition that was added |
+| The machine's own kill for memory | Unlike its old script, it does not check that an event runs again | `test_an_event_runs_again_after_the_kernel_has_killed_it_for_another_programs_memory` does |
 | Two of log groups' retention and deletion | They allow 30 and 180 s, not the 5 that they had while expected to fail | Kept |

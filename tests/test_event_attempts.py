@@ -418,6 +418,11 @@ def test_neither_a_new_dispatcher_nor_a_suspension_adds_to_an_events_maximum_age
         reserve(tenant, "mail", 0)
     for tenant in tenants:
         send(tenant)
+    # Nor does an event that has no maximum age, and waits ahead of it under another qualifier.
+    deploy(behind := cluster.new_tenant(), Publish=True)
+    behind.client.put_function_event_invoke_config(FunctionName="mail:1", MaximumEventAgeInSeconds=60)
+    reserve(behind, "mail", 0)
+    _, aging = send(behind), send(behind, name="mail:1")
     for command in "suspend", "resume":
         cluster.cli("tenant", command, suspended.name)
     too_old_at = time.monotonic() + 61
@@ -433,3 +438,4 @@ def test_neither_a_new_dispatcher_nor_a_suspension_adds_to_an_events_maximum_age
 
     eventually(lambda: not any(map(queued, tenants)))
     assert [[it["cause"] for it in dead_letters(tenant)] for tenant in tenants] == [["EventAgeExceeded"]] * 2
+    assert [it["id"] for it in eventually(lambda: dead_letters(behind))] == [aging]

@@ -10,6 +10,7 @@ import urllib3
 from botocore.exceptions import ClientError
 from harness import at_once, eventually, refused, zip_of
 from harness.events import arn, deploy, json_lines, runs, send
+from harness.triggers import at, schedule
 
 SHARDS = 8
 
@@ -72,6 +73,21 @@ def test_a_tenant_has_one_rate_however_many_front_ends_it_uses(own_cluster):
     at_once(4, send_three_mb)
 
     assert time.monotonic() - began > 5, "of 12 MiB, each front-end may let a burst of one through unheard"
+
+
+def test_a_tenants_ticks_take_nothing_from_the_rate_of_its_events(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1, "--set", "event_write_mb_per_s=1")
+    deploy(tenant := cluster.new_tenant())
+    scheduler, mail, pad = tenant.connect("scheduler"), arn(tenant, "mail"), {"pad": "x" * 250_000}
+    due = at(time.time() + 3)
+    for n in range(32):
+        scheduler.create_schedule(**schedule(f"s{n}", due, mail, {"Input": json.dumps(pad)}))
+    eventually(lambda: cluster.metric("dispatcher", "lanternfish_ticks_total"))
+
+    # One at a time, they only wait for their own rate.
+    events = {send(tenant, pad) for _ in range(20)}
+
+    eventually(lambda: events <= {run["id"] for run in runs(tenant)})
 
 
 def test_tenants_within_their_quotas_cannot_fill_a_shard_together(own_cluster):

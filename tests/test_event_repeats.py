@@ -7,6 +7,7 @@ import time
 from functools import partial
 from signal import SIGCONT, SIGSTOP
 
+import pytest
 from harness import at_once, eventually, run, zip_of
 from harness.cluster import is_ready
 from harness.events import dead_letters, json_lines, send
@@ -36,7 +37,10 @@ def said(tenant, word):
     return [json.loads(it.removeprefix(word)) for it in messages if it.startswith(word)]
 
 
-def test_an_event_does_not_start_again_beside_a_run_that_its_dispatcher_has_lost_sight_of(own_cluster):
+@pytest.mark.parametrize("is_suspended", [False, True])
+def test_an_event_does_not_start_again_beside_a_run_that_its_dispatcher_has_lost_sight_of(
+    own_cluster, is_suspended
+):
     tenant = deployed(cluster := own_cluster(*SMALL), timeout=900)
     dispatcher = cluster.node("dispatcher-0")
     with dial(cluster, "worker") as link:
@@ -48,8 +52,14 @@ def test_an_event_does_not_start_again_beside_a_run_that_its_dispatcher_has_lost
     try:
         links = partial(run, "ss", "-Htnp", "state", "established", "dport", f":{port}")
         eventually(lambda: f"pid={dispatcher['pid']}," not in links().stdout or time.sleep(0.5))
+        if is_suspended:
+            cluster.cli("tenant", "suspend", tenant.name)
     finally:
         cluster.signal(dispatcher, SIGCONT)
+    if is_suspended:
+        # For the owner to refuse the dispatcher's question about the run.
+        time.sleep(2)
+        cluster.cli("tenant", "resume", tenant.name)
 
     eventually(lambda: tenant.http("GET", "/lanternfish/v1/dead-letters").json()["queued"] == 0)
     first_end = eventually(lambda: said(tenant, "ended"))[0]

@@ -4,7 +4,7 @@ import json
 import time
 
 import pytest
-from harness import eventually, refused
+from harness import eventually, refused, zip_of
 from harness.events import arn, dead_letters, deploy, runs, send
 
 
@@ -116,6 +116,31 @@ def test_destinations_get_lambdas_record(tenant):
     assert (context["requestId"], context["condition"]) == (bad, "RetriesExhausted")
     assert failed["event"]["responseContext"]["functionError"] == "Unhandled"
     assert failed["event"]["responsePayload"]["errorMessage"] == "out of stamps"
+
+
+def test_a_record_holds_the_largest_payloads_or_its_event_becomes_a_dead_letter(tenant):
+    """Each function answers with 6 MB, so the second's record can't hold both that and the first's."""
+    code = """
+import json
+
+def handler(event, context):
+    sizes = {key: len(it) if isinstance(it, str) else it.get("omittedBytes") for key, it in event.items() if "Payload" in key}
+    print("ran", json.dumps(sizes))
+    return "x" * 6_000_000
+"""
+    for name, destination in ("last", None), ("second", "last"), ("first", "second"):
+        tenant.deploy(name, code=zip_of({"index.py": code}), Timeout=60)
+        if destination:
+            config = {"OnSuccess": {"Destination": arn(tenant, destination)}}
+            tenant.client.put_function_event_invoke_config(FunctionName=name, DestinationConfig=config)
+
+    send(tenant, {"pad": "x" * 1_000_000}, "first")
+
+    second, last = (eventually(lambda name=name: runs(tenant, name))[0] for name in ("second", "last"))
+    assert second == {"requestPayload": None, "responsePayload": 6_000_000}
+    assert last["requestPayload"] > 7_000_000 and last["responsePayload"] == 6_000_000
+    [letter] = eventually(lambda: dead_letters(tenant))
+    assert (letter["function"], letter["cause"]) == ("second", "DestinationFull")
 
 
 def test_a_function_that_is_its_own_destination_is_stopped(tenant):

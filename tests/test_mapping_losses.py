@@ -5,6 +5,7 @@ import threading
 import time
 from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 
 import pytest
 import test_mappings
@@ -14,7 +15,7 @@ from harness import eventually, refused, zip_of
 from harness.brokers import BROKERS, NETWORK, PLAIN, Topic
 from harness.events import runs
 from harness.relay import relay
-from harness.triggers import DispatcherFaults, tenant_of_each_dispatcher
+from harness.triggers import DispatcherFaults, tenant_of_each_dispatcher, triggers
 from test_mappings import connect, last_result, numbers, set_up
 
 pytestmark = pytest.mark.xdist_group("mapping-losses")
@@ -143,6 +144,88 @@ def test_latest_reads_all_of_a_topic_that_was_made_anew_while_nothing_polled(ten
         tenant.client.update_event_source_mapping(UUID=uuid, Enabled=True)
 
     assert sorted(eventually(lambda: {1, 2} <= set(it := numbers(tenant)) and it)) == [0, 1, 2]
+
+
+def test_latest_needs_no_timestamps_when_the_record_before_its_end_has_gone(tenant, brokers):
+    """Both topics have a gap there, as after compaction."""
+    topic, kept, uuids = brokers.topic(partitions=1), brokers.topic(partitions=1), []
+    compaction = {"cleanup.policy": "compact", "segment.ms": "1", "min.cleanable.dirty.ratio": "0"}
+
+    def send(topic, n, key, seconds_ahead=-600):
+        topic.send([{"n": n}], key=key, timestamp=int((time.time() + seconds_ahead) * 1000))
+
+    def has_gap(topic):
+        with replace(topic, group="onlooker").consumer() as consumer:
+            consumer.assign([TopicPartition(topic.name, 0, 1)])
+            return (record := consumer.poll(10)) is not None and record.offset() == 2
+
+    for it in topic, kept:
+        make_anew(it, config=compaction)
+        send(it, -1, "a", 1800)
+        send(it, -2, "b", 1801)
+        uuids.append(connect(tenant, it.source, StartingPosition="LATEST", Enabled=False))
+    make_anew(topic, config=compaction)
+    for n, key in enumerate("abbc"):
+        send(topic, n, key)
+    for n, key in enumerate("bc", 4):
+        send(kept, n, key, 1800 + n)
+    eventually(lambda: has_gap(topic) and has_gap(kept))
+
+    for uuid in uuids:
+        tenant.client.update_event_source_mapping(UUID=uuid, Enabled=True)
+
+    assert sorted(eventually(lambda: {3, 5} <= set(it := numbers(tenant)) and it)) == [0, 2, 3, 4, 5]
+
+
+def test_at_timestamp_runs_no_earlier_record_from_behind_an_open_transaction(tenant, brokers):
+    topic, start = brokers.topic(partitions=2), int(time.time()) - 600
+    producer = topic.producer(**{"transactional.id": topic.name})
+    producer.init_transactions()
+    producer.begin_transaction()
+    for it in producer, None:
+        topic.send([{"n": -1, "lane": lane} for lane in range(2)], it, timestamp=(start - 1) * 1000)
+    topic.send([{"n": 0}], timestamp=start * 1000)
+    uuid = connect(tenant, topic.source, StartingPosition="AT_TIMESTAMP", StartingPositionTimestamp=start)
+    eventually(lambda: triggers(tenant)[uuid]["lag"] is not None)
+
+    producer.commit_transaction()
+    topic.send([{"n": 1, "lane": 1}])
+
+    assert sorted(eventually(lambda: {0, 1} <= set(it := numbers(tenant)) and it)) == [0, 1]
+
+
+def test_at_timestamp_waits_for_a_time_that_is_yet_to_come(tenant, brokers):
+    topic, other = brokers.topic(partitions=1), brokers.topic(partitions=1)
+    other.send([{"n": 0}])
+    start = int(time.time()) + 8
+    connect(tenant, topic.source, StartingPosition="AT_TIMESTAMP", StartingPositionTimestamp=start)
+    connect(tenant, other.source)
+    eventually(lambda: numbers(tenant))
+
+    topic.send([{"n": -1}], timestamp=(start - 1) * 1000)
+    if time.time() > start:
+        pytest.skip("the machine is too slow to send a record before the time")
+    topic.send([{"n": 1}], timestamp=start * 1000)
+
+    assert eventually(lambda: 1 in (it := numbers(tenant)) and it) == [0, 1]
+
+
+@pytest.mark.parametrize("change", ["disable", "delete"])
+def test_a_message_that_is_sent_after_its_mapping_was_stopped_is_not_received(tenant, brokers, change):
+    queue = brokers.queue()
+    uuid = connect(tenant, queue.source)
+    queue.send([{"n": 0}])
+    eventually(queue.is_drained)
+
+    if change == "delete":
+        tenant.client.delete_event_source_mapping(UUID=uuid)
+    elif tenant.client.update_event_source_mapping(UUID=uuid, Enabled=False)["State"] == "Disabling":
+        eventually(lambda: tenant.client.get_event_source_mapping(UUID=uuid)["State"] == "Disabled")
+    queue.send([{"n": 1}])
+
+    receive = partial(queue.sqs.receive_message, QueueUrl=queue.url, AttributeNames=["All"])
+    [message] = eventually(lambda: receive().get("Messages"))
+    assert message["Attributes"]["ApproximateReceiveCount"] == "1"
 
 
 @pytest.mark.parametrize("new_records", [4, 9])

@@ -11,6 +11,7 @@ from confluent_kafka.admin import NewPartitions
 from harness import at_once, eventually, zip_of
 from harness.brokers import PLAIN
 from harness.events import runs
+from harness.relay import relay
 from harness.triggers import DispatcherFaults, tenant_of_each_dispatcher, triggers
 from test_mappings import connect, last_result, numbers, set_up, until_problem
 
@@ -163,16 +164,82 @@ def test_a_batch_does_not_overlap_its_repeat_when_its_dispatcher_is_killed(clust
     assert peak(runs(tenant)) == 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/kafka_record_holds_up_its_partition.md"
-)
-def test_a_record_that_always_fails_holds_up_no_other(tenant, brokers):
+def test_a_paused_dispatcher_does_not_run_a_batch_beside_its_repeat(brokers, own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    tenant, topic = set_up(tenant_of_each_dispatcher(cluster)[0]), brokers.topic(partitions=1)
+    faults, producer, asks = DispatcherFaults(cluster), topic.producer(), threading.Event()
+    asks.set()
+    relay(cluster, faults.NAME, "placement", lambda *_: asks.wait())
+    faults.until_working()
+    topic.send([{"n": 0}], producer)
+    connect(tenant, topic.source, BatchSize=1)
+    eventually(topic.is_drained)
+    asks.clear()
+    topic.send([{"n": 1, "sleep": 3}, {"n": 2}], producer)
+    # By then etcd has confirmed its settings, and it is asking for a lease. It does so for 2 s, which a takeover only just fits in.
+    time.sleep(0.15)
+    with faults.paused():
+        time.sleep(1.7)
+    asks.set()
+
+    eventually(lambda: topic.is_drained() and 2 in numbers(tenant))
+    assert peak(runs(tenant)) == 1
+
+
+def test_a_record_that_always_fails_is_neither_committed_nor_overtaken_until_it_succeeds(tenant, brokers):
     topic = brokers.topic(partitions=1)
     topic.send([{"n": 0, "fail_until": time.time() + 3600, "throw": True}, {"n": 1}])
+    uuid = connect(tenant, topic.source, BatchSize=1)
 
-    connect(tenant, topic.source, BatchSize=1)
+    assert set(eventually(lambda: len(it := numbers(tenant)) >= 6 and it)) == {0}
+    assert "out of stamps" in last_result(tenant, uuid) and triggers(tenant)[uuid]["lag"] == 2
+    code = test_mappings.HANDLER.replace('"throw" in bodies[0]', "False")
+    tenant.client.update_function_code(FunctionName="mail", ZipFile=zip_of({"index.py": code}))
 
-    assert 1 in eventually(lambda: len(it := numbers(tenant)) >= 6 and it)
+    eventually(lambda: topic.is_drained() and numbers(tenant)[-2:] == [0, 1])
+
+
+BEYOND_A_BATCH = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/kafka_record_holds_up_its_partition.md"
+)
+
+
+@pytest.mark.parametrize("mib", [31, pytest.param(33, marks=BEYOND_A_BATCH)])
+def test_a_record_that_is_too_large_for_a_clients_invoke_runs_alone(tenant, brokers, mib):
+    code = """
+def handler(event, context):
+    print("ran", [len(it["value"]) * 3 // 4 >> 20 for it in sum(event["records"].values(), [])])
+"""
+    tenant.deploy("large", code=zip_of({"index.py": code}), MemorySize=512, Timeout=60)
+    topic = brokers.topic(partitions=1)
+    producer = topic.producer(**{"compression.type": "zstd", "message.max.bytes": 40 << 20})
+    for pad in "", "x" * (mib << 20), "":
+        topic.send([{"pad": pad}], producer)
+
+    uuid = tenant.client.create_event_source_mapping(FunctionName="large", **topic.source)["UUID"]
+
+    eventually(lambda: topic.is_drained() or "too " in last_result(tenant, uuid))
+    is_drained = topic.is_drained()
+    tenant.client.delete_event_source_mapping(UUID=uuid)
+    assert is_drained
+    assert eventually(lambda: len(it := runs(tenant, "large")) >= 3 and it) == [[0], [mib], [0]]
+
+
+def test_a_topics_default_window_is_half_a_second_until_one_is_set(tenant, brokers):
+    topic = brokers.topic(partitions=1)
+    producer, uuid = topic.producer(), connect(tenant, topic.source)
+
+    def wait(n):
+        sent_at = time.time()
+        topic.send([{"n": n}], producer)
+        return (
+            eventually(lambda: [it for it in runs(tenant) if it["bodies"] == [{"n": n}]])[0]["began"]
+            - sent_at
+        )
+
+    assert min(map(wait, range(3))) >= 0.5
+    tenant.client.update_event_source_mapping(UUID=uuid, MaximumBatchingWindowInSeconds=0)
+    assert any(wait(n) < 0.5 for n in range(3, 30))
 
 
 def test_a_throttled_fetch_is_no_error(tenant, brokers):

@@ -1,6 +1,8 @@
 """Large invokes that queue for a worker's link are each sent once."""
 
 import json
+import re
+from functools import partial
 
 import pytest
 from harness import at_once, eventually, require, run, zip_of
@@ -67,3 +69,40 @@ def test_events_that_each_take_a_second_to_arrive_are_run(tenant):
         tenant.invoke(event="x" * 1_000_000, InvocationType="Event")
 
     eventually(lambda: tenant.cluster.metric("worker", "lanternfish_worker_runs_total") >= 1 + 6)
+
+
+def bytes_sent_to_worker():
+    return int(re.search(r"Sent (\d+) bytes", run("tc", "-s", "class", "show", "dev", "lo").stdout)[1])
+
+
+def runs_within(tenant, count, most_bytes):
+    """Whether so many more runs happen before the link has carried so much."""
+    runs = partial(tenant.cluster.metric, "worker", "lanternfish_worker_runs_total")
+    eventually(lambda: runs() > count or bytes_sent_to_worker() > most_bytes)
+    return bytes_sent_to_worker() <= most_bytes
+
+
+@pytest.fixture
+def one_dispatcher(tenant):
+    """Or it might leave its shards to another, whose link is not yet congested."""
+    tenant.cluster.cli("node", "stop", "dispatcher-1")
+
+
+def test_a_backlog_of_small_events_is_not_sent_many_times_over(tenant, one_dispatcher):
+    count, event = 200, "x" * 60_000
+    tenant.client.put_function_concurrency(FunctionName="sample", ReservedConcurrentExecutions=0)
+    at_once(4, lambda _: [tenant.invoke(event=event, InvocationType="Event") for _ in range(count // 4)])
+    limit_link_to_worker(tenant.cluster, "10mbit")
+
+    tenant.client.put_function_concurrency(FunctionName="sample", ReservedConcurrentExecutions=64)
+
+    assert runs_within(tenant, count, 2 * count * len(event))
+
+
+def test_an_event_that_takes_far_longer_than_its_timeout_to_arrive_is_run(tenant, one_dispatcher):
+    tenant.client.update_function_configuration(FunctionName="sample", Timeout=1)
+    limit_link_to_worker(tenant.cluster, "1mbit")
+
+    tenant.invoke(event="x" * 1_000_000, InvocationType="Event")
+
+    assert runs_within(tenant, 1, 3_000_000)

@@ -496,6 +496,35 @@ def test_but_not_one_that_another_process_left_no_room(small_machine):
     assert dead_letters(tenant) == []
 
 
+def test_an_event_runs_again_after_the_kernel_has_killed_it_for_another_programs_memory(small_machine):
+    cluster = small_machine(600)
+    tenant, worker = cluster.new_tenant(), cluster.node("worker-0")
+    tenant.deploy(code=zip_of({"index.py": SOURCE}), MemorySize=512, Timeout=100)
+    tenant.client.put_function_event_invoke_config(FunctionName="sample", MaximumRetryAttempts=0)
+    grow_until_killed = """
+import sys, time
+held, status = [], open(f"/proc/{sys.argv[1]}/statm", "rb", buffering=0)
+while len(held) < 75 and not status.seek(0) and int(status.read().split()[0]):
+    held.append(b"x" * (8 << 20))
+    time.sleep(0.002)
+"""
+
+    with Hold() as hold:
+        send(tenant, hold.event | {"mb": 300}, "sample")
+        [first] = eventually(lambda: hold.pids)
+        # Or the worker would end the run before the kernel has to.
+        cluster.signal(worker, SIGSTOP)
+        try:
+            subprocess.run([*cluster.join, sys.executable, "-c", grow_until_killed, str(first)], check=False)
+            eventually(lambda: not hold.runs)
+        finally:
+            cluster.signal(worker, SIGCONT)
+        eventually(lambda: hold.runs or dead_letters(tenant))
+
+    eventually(lambda: not tenant.http("GET", "/lanternfish/v1/dead-letters").json()["queued"])
+    assert dead_letters(tenant) == []
+
+
 def test_cached_files_leave_room_for_sandboxes(small_machine):
     cluster = small_machine(600)
     reader, neighbour = cluster.new_tenant(), tenant_in(cluster)

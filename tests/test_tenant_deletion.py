@@ -56,3 +56,15 @@ def test_all_of_a_tenant_goes_and_nothing_of_its_neighbour(own_cluster, tmp_path
     assert namesake["id"] != account and step().json() == {"records": 0, "events": 0}
     assert f"{tenant.name} (suspended)" in listed(cluster)
     assert cluster.cli("tenant", "create", tenant.name, check=False).returncode != 0
+
+
+def test_a_deletion_does_not_wait_for_a_failed_events_retry(own_cluster):
+    cluster = own_cluster(*SMALL, "--set", "event_retry_ms=3600000")
+    events.deploy(tenant := cluster.new_tenant())
+    events.send(tenant, {"fail": True})
+    eventually(lambda: cluster.metric("dispatcher", 'lanternfish_event_attempts_total{result="failed"'))
+    cluster.cli("tenant", "suspend", tenant.name)
+
+    cluster.cli("tenant", "delete", tenant.name, timeout=60)
+
+    assert listed(cluster) == []

@@ -173,6 +173,12 @@ def test_no_trigger_runs_a_tenant_whose_restore_was_cut_short(own_cluster, tmp_p
     tenant = old.new_tenant()
     deploy(tenant)
     create(tenant, "recent", at(time.time()))
+    # A poller may not connect to its own machine, and counts each refusal.
+    tenant.client.create_event_source_mapping(
+        FunctionName="mail",
+        Topics=["orders"],
+        SelfManagedEventSource={"Endpoints": {"KAFKA_BOOTSTRAP_SERVERS": ["127.0.0.1:9"]}},
+    )
 
     def keys(_):
         other = old.new_tenant()
@@ -194,9 +200,10 @@ def test_no_trigger_runs_a_tenant_whose_restore_was_cut_short(own_cluster, tmp_p
 
     # A dispatcher would have noticed the overdue tick by then.
     time.sleep(8)
-    assert not new.metric("dispatcher", "lanternfish_ticks_total")
+    signs = "lanternfish_ticks_total", "lanternfish_mapping_broker_errors_total"
+    assert not any(new.metric("dispatcher", it) for it in signs)
     new.cli(*arguments)
-    eventually(lambda: new.metric("dispatcher", "lanternfish_ticks_total"))
+    eventually(lambda: all(new.metric("dispatcher", it) for it in signs))
 
 
 def test_a_tick_whose_dispatcher_is_killed_during_its_write_is_not_queued_again(own_cluster):

@@ -4,6 +4,7 @@ import time
 
 import pytest
 import test_mappings
+from confluent_kafka import TopicPartition
 from confluent_kafka.admin import NewPartitions
 from harness import ROOT, Cluster, eventually, exclusively, refused, run
 from harness.events import arn
@@ -52,25 +53,44 @@ def test_so_is_a_filter_by_which_it_would_drop_every_message(tenant, brokers):
     connect(tenant, queue.source, **filters({"order": {"state": ["paid.in.full"]}}))
 
 
-def test_a_latest_mapping_with_no_stored_ends_reads_all_of_a_later_partition(tenant, brokers):
-    topic, a_minute_ago = brokers.topic(partitions=1), int((time.time() - 60) * 1000)
-    topic.send([{"n": -1}], timestamp=a_minute_ago)
-    uuid = connect(tenant, topic.source, StartingPosition="LATEST")
-    eventually(topic.is_drained)
-    tenant.client.update_event_source_mapping(UUID=uuid, Enabled=False)
-    admin = topic.admin()
-    admin.create_partitions([NewPartitions(topic.name, 2)])[topic.name].result()
-    eventually(lambda: len(admin.list_topics(topic.name).topics[topic.name].partitions) == 2)
-
-    topic.send([{"n": 0, "lane": 1}], timestamp=a_minute_ago)
-    tenant.client.update_event_source_mapping(UUID=uuid, Enabled=True)
-
-    eventually(lambda: numbers(tenant) == [0])
-
-
 def test_a_second_failure_target_is_refused_while_it_might_get_nothing(tenant):
     other = {"OnFailure": {"Destination": tenant.deploy("other")["FunctionArn"]}}
     tenant.deploy("both", DeadLetterConfig={"TargetArn": arn(tenant, "mail")})
 
     with refused(400, "InvalidParameterValueException", "can't have both"):
         tenant.client.put_function_event_invoke_config(FunctionName="both", DestinationConfig=other)
+
+
+def test_latest_mappings_with_no_stored_ends_lose_nothing_before_or_after_the_finish(
+    cluster, tenant, brokers
+):
+    """It comes last, since it finishes the upgrade."""
+    topic, unread, used = (brokers.topic(partitions=it) for it in (1, 1, 2))
+    a_minute_ago = int((time.time() - 60) * 1000)
+    for it in topic, unread, used:
+        it.send([{"n": -1}], timestamp=a_minute_ago)
+    with used.consumer() as consumer:
+        consumer.commit(offsets=[TopicPartition(used.name, 0, 1)], asynchronous=False)
+    uuid = connect(tenant, topic.source, StartingPosition="LATEST")
+    later = [connect(tenant, it.source, StartingPosition="LATEST", Enabled=False) for it in (unread, used)]
+    eventually(topic.is_drained)
+
+    def add_partition(index):
+        tenant.client.update_event_source_mapping(UUID=uuid, Enabled=False)
+        admin = topic.admin()
+        admin.create_partitions([NewPartitions(topic.name, index + 1)])[topic.name].result()
+        eventually(lambda: index in admin.list_topics(topic.name).topics[topic.name].partitions)
+        topic.send([{"n": index, "lane": index}], timestamp=a_minute_ago)
+        tenant.client.update_event_source_mapping(UUID=uuid, Enabled=True)
+
+    add_partition(1)
+    eventually(lambda: numbers(tenant) == [1])
+    cluster.cli("upgrade", "finish")
+    assert cluster.status()["cluster_version"] == 11
+    add_partition(2)
+    unread.send([{"n": 3}])
+    used.send([{"n": 4}, {"n": 5, "lane": 1}], timestamp=a_minute_ago)
+    for it in later:
+        tenant.client.update_event_source_mapping(UUID=it, Enabled=True)
+
+    assert sorted(eventually(lambda: {2, 3, 4, 5} <= set(it := numbers(tenant)) and it)) == [1, 2, 3, 4, 5]

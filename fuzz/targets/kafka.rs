@@ -8,6 +8,8 @@ use mappings::parsers::{Reader, RecordFormat, records};
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     _ = answers::partitions(&mut Reader(bytes));
+    _ = answers::versions(&mut Reader(bytes));
+    _ = answers::topic_id(&mut Reader(bytes));
     _ = answers::coordinator(&mut Reader(bytes));
     _ = answers::committed(&mut Reader(bytes));
     _ = answers::commit(&mut Reader(bytes));

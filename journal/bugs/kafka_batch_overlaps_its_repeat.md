@@ -10,10 +10,10 @@
 before the takeover. A partition that has records after its committed offset waits until there are none, and holds no memory
 meanwhile. One that had nothing left to run does not wait.
 
-**What is left:** A dispatcher that is paused between deciding to run a batch and getting its lease can still start that batch
-when it wakes. Ruling that out needs the owner to fence dispatchers.
+**A paused dispatcher** could still do it: it had decided to run a batch, and got its lease only after its successor had asked. So a dispatcher now checks that the shard is still its own
+with the lease in hand. A lease from before that check is among the runs that the successor waits for. A FIFO queue's batch checks in the same way that its messages are still hidden.
 
-**Test:** `test_a_batch_does_not_overlap_its_repeat_when_its_dispatcher_is_killed` in `tests/test_mapping_progress.py`.
+**Test:** `test_a_batch_does_not_overlap_its_repeat_when_its_dispatcher_is_killed` and `test_a_paused_dispatcher_does_not_run_a_batch_beside_its_repeat` in `tests/test_mapping_progress.py`.
 
 **Cost:** After a dispatcher is lost, a busy partition waits for the function's longest run from before, whoever began it: at most
 its timeout. A wait of over 3 s is shown as a problem.

@@ -17,7 +17,22 @@ So an event declines up to four leases on workers that lack its payload. All 100
 
 **Test:** `test_events_that_each_take_a_second_to_arrive_are_run`. It has one worker, so declining a lease has no test.
 
-**Cost:** A congested link still carries some payloads more than once. An event whose payload alone takes longer than its function's timeout and 2 s more is still sent again until the link is faster.
+**Cost:** A congested link still carries some payloads more than once, as does a shard that moves to another dispatcher.
 
-**Still open:** A model testing this fix found that a backlog of smaller events is sent many times over. At 50 Mbit/s, 638 of 2,000 events of 60 kB ran in 51 s, for ten sends each. Of 70 kB, 1,430 ran, for two or three each. Of 100 of 1 MB, its own run got 75 through in 46 s.
-By reading, payloads of up to 64 KiB queue on the link with no pacing, and arrive too late. None is lost. No fix was tried, and no test shows it.
+## Small events
+
+A model testing that fix found that at 50 Mbit/s, 638 of 2,000 events of 60 kB ran in 51 s, for ten sends each. Payloads of up to 64 KiB queued on the link without bound, and arrived too late.
+
+A dispatcher now has a window for each worker, as TCP does. A ping follows the bytes, and the window is what arrives in about 100 ms. At 10 Mbit/s, 200 such events ran in about 10 s, with 12.1 MB sent for 12.0.
+Before, 24 MB had been sent with some still queued. The test is `test_a_backlog_of_small_events_is_not_sent_many_times_over`. The window starts at 64 KiB, so a burst of such events takes a few round trips to reach its pace.
+
+## A payload that outlasts its function's timeout
+
+It was sent again without end, since the worker dropped it a second after the refusal, while it was still arriving.
+
+| Tried, with 1 MB at 1 Mbit/s and a timeout of 1 s | Result |
+|---|---|
+| The worker keeps it until 3 s after it has arrived, and the dispatcher remembers that | 3 MB sent, and no run. The second run waited 2 s behind the payload, and was given up as interrupted |
+| The second run also waits until a ping from behind the payload has been answered | It ran after 8.5 s, with 1.04 MB sent |
+
+The test is `test_an_event_that_takes_far_longer_than_its_timeout_to_arrive_is_run`. A payload is known by its place in memory. So a mapping's batch, which is put together anew for each try, does not gain from this.

@@ -12,10 +12,12 @@ it](latest_skips_new_records.md).
 with no committed offset starts from its end only if that still matches, and from its oldest record if it differs or the partition
 is shorter.
 
-**What is left:** If compaction has removed that record, or it could not be read within 1.3 s of the creation, the partition
-starts from the end or from the first record stamped after the creation, whichever is earlier. Topics' IDs would settle that too,
-but need Kafka 2.8.
+**After compaction** there may be no record to compare, and timestamps decided. A new topic then lost its first record, and a topic that had been kept ran one from before the mapping.
+So the topic's ID is stored too, and settles it.
 
-**Test:** `test_latest_reads_all_of_a_topic_that_was_made_anew_while_nothing_polled` in `tests/test_mapping_losses.py`.
+**Brokers before Kafka 2.8** have no IDs, and there timestamps still decide. With the record gone, such a broker answers alike for the old topic and for a new one with the same offsets, so no reader can tell them apart.
+Refusing `LATEST` there would break mappings that work, and reading from the oldest record would replay every compacted topic. No such broker has been run.
 
-**Cost:** One batch of each partition is fetched at the creation, and again at the first poll.
+**Test:** `test_latest_reads_all_of_a_topic_that_was_made_anew_while_nothing_polled` and `test_latest_needs_no_timestamps_when_the_record_before_its_end_has_gone` in `tests/test_mapping_losses.py`.
+
+**Cost:** One batch of each partition is fetched at the creation, and again at the first poll, each time with two calls for the ID.

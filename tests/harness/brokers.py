@@ -142,6 +142,7 @@ class Brokers:
             transaction.state.log.replication.factor=1
             transaction.state.log.min.isr=1
             transaction.state.log.num.partitions=1
+            log.cleaner.backoff.ms=500
         """)
         logins = [f"--add-scram=SCRAM-SHA-{bits}=[name=shop,password=open-sesame]" for bits in (256, 512)]
         self.format_and_start("kafka", *logins)

@@ -102,13 +102,11 @@ impl LoggedEvent<'_> {
     async fn outwait_run(&mut self) {
         let Attempt { processor, slot, event, .. } = self.attempt;
         let (partition, now) = (self.terms.partition, Instant::now());
+        let Services { invoker, mirror, .. } = &*processor.services;
+        // A refusal, as of a suspended tenant, says nothing of the run. Without its function, the event can't start again.
         let until_none = async {
-            while processor
-                .services
-                .invoker
-                .runs_before(partition, &event.target, now)
-                .await
-                .is_ok_and(|it| it > 0)
+            while invoker.runs_before(partition, &event.target, now).await != Ok(0)
+                && policy::function_named(&mirror.catalog(), &event.target).is_some()
             {
                 sleep(LOST_RUN_POLL).await;
             }
@@ -203,7 +201,8 @@ impl Attempt<'_> {
             payload: payload.clone(),
             ..Invocation::default()
         };
-        let run = Run { partition, target, pass: &pass, invocation, timeout: terms.timeout };
+        let run =
+            Run { partition, target, pass: &pass, invocation, timeout: terms.timeout, may_start: &|| true };
         let delivery = LoggedEvent { attempt: self, terms, pass: &pass, extended: None };
         deliver(&self.processor.services.invoker, run, delivery).await
     }
@@ -281,12 +280,13 @@ impl Attempt<'_> {
     }
 
     /// Stores the record for the destination, if there is one, before this event is let go, so that a crash
-    /// can't lose it. Fails if the function's role forbids it, or the tenant's quota has no room for it.
+    /// can't lose it. Fails if the function's role forbids it, or there is no room for all of it.
     async fn pass_on(&self, terms: &Terms, report: Report<'_>) -> Result<(), Cause> {
         let services = &self.processor.services;
         let region = &services.config.topology.region;
         let now_ms = services.queue.clock.now_at_most();
-        let Some(mut record) = report.for_destination(&self.event, &terms.policy, region, now_ms) else {
+        let Some((mut record, is_whole)) = report.for_destination(&self.event, &terms.policy, region, now_ms)
+        else {
             return Ok(());
         };
         if let Some(role) = &terms.role
@@ -312,7 +312,7 @@ impl Attempt<'_> {
                 Err(_) => sleep(STORE_RETRY).await,
             }
         }
-        Ok(())
+        is_whole.then_some(()).ok_or(Cause::DestinationFull)
     }
 
     async fn may_invoke(&self, role: &str, Target { tenant, function, qualifier }: &Target) -> bool {

@@ -9,7 +9,7 @@ use event_log::{
 };
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use model::{Catalog, Cause, DeadLetter, DeadLetterPage, Qualifier, TenantId};
+use model::{Catalog, Cause, DeadLetter, DeadLetterPage, Qualifier, TenantId, TriggerStatus};
 
 use crate::bodies::load_event;
 use crate::ledger::{DeadKey, Ledger};
@@ -38,6 +38,11 @@ pub async fn answer_inquiries(processor: &ShardProcessor) {
 async fn answer(processor: &ShardProcessor, Inquiry { tenant, action }: Inquiry) -> Result<Reply> {
     match action {
         Action::List(search) => {
+            // A tenant's deletion asks until its events have become dead letters, which they do only when they are due.
+            let account = processor.services.mirror.catalog().accounts.get(&tenant).cloned();
+            if account.is_some_and(|it| it.tenant.deletion.is_some() && it.functions.is_empty()) {
+                processor.end_waits(tenant);
+            }
             let (ledger, names) = (processor.ledger.borrow(), processor.services.replicas.names());
             let mut reply = select(&ledger, tenant, &search)?;
             reply.page.unread_stores = ledger.unread().map(|server| names[server].clone()).collect();
@@ -74,9 +79,11 @@ async fn answer(processor: &ShardProcessor, Inquiry { tenant, action }: Inquiry)
             let catalog = processor.services.mirror.catalog();
             let triggers = of_timers.map(|(status, key)| {
                 let status = status.or_else(|| processor.pollers.status(tenant, key));
-                status
-                    .map(|it| processor.trigger_notes.complete(&catalog, tenant, key, it))
-                    .unwrap_or_default()
+                let status = status.map(|it| processor.trigger_notes.complete(&catalog, tenant, key, it));
+                TriggerStatus {
+                    is_polling: processor.pollers.is_polling(tenant, key),
+                    ..status.unwrap_or_default()
+                }
             });
             Ok(Reply { triggers: triggers.collect(), ..Reply::default() })
         }

@@ -1,5 +1,6 @@
 //! The record that a destination gets when an event has ended, in Lambda's format.
 
+use event_log::MAX_EVENT_BYTES;
 use model::{
     Answer, Cause, Destination, Ending, Event, EventPolicy, FunctionId, Qualifier, RequestId, Target, limits,
 };
@@ -9,6 +10,9 @@ use serde_json::{Value, json};
 
 /// Stands for a destination that did not exist when its record was made. No function has this ID.
 pub const NO_FUNCTION: FunctionId = FunctionId(0);
+/// The rest of an event is for the record's other fields.
+const MAX_PAYLOADS_BYTES: usize = MAX_EVENT_BYTES - (4 << 10);
+const _: () = assert!(limits::ASYNC_REQUEST_BYTES + limits::RESPONSE_BYTES < MAX_PAYLOADS_BYTES);
 
 /// How an event ended.
 pub struct Report<'a> {
@@ -32,28 +36,33 @@ struct Record {
 }
 
 impl Report<'_> {
-    /// An event that carries the record, if the policy has a destination for it. It has no function ID yet.
+    /// An event that carries the record, if the policy has a destination for it, and whether that holds both payloads.
+    /// It has no function ID yet.
     pub fn for_destination(
         &self,
         event: &Event,
         policy: &EventPolicy,
         region: &str,
         now_ms: u64,
-    ) -> Option<Event> {
+    ) -> Option<(Event, bool)> {
         let destination = if self.failure.is_some() { &policy.on_failure } else { &policy.on_success };
         let Destination { function, qualifier } = destination.clone()?;
-        Some(Event {
+        let mut payloads = Embedding { room: MAX_PAYLOADS_BYTES, is_whole: true };
+        let record = Event {
             id: RequestId::random(),
             target: Target { tenant: event.target.tenant, function, qualifier },
             function_id: Some(NO_FUNCTION),
             accepted_unix_ms: now_ms,
             trace: event.trace.clone(),
             hops: event.hops.saturating_add(1),
-            payload: serde_json::to_vec(&self.record(event, region)).expect("it is JSON").into(),
-        })
+            payload: serde_json::to_vec(&self.record(event, region, &mut payloads))
+                .expect("it is JSON")
+                .into(),
+        };
+        Some((record, payloads.is_whole))
     }
 
-    fn record(&self, event: &Event, region: &str) -> Record {
+    fn record(&self, event: &Event, region: &str, payloads: &mut Embedding) -> Record {
         let Target { tenant, function, qualifier } = &event.target;
         let qualifier = qualifier.as_ref().unwrap_or(&Qualifier::LATEST);
         let response_context = |Answer { version, outcome }: &Answer| {
@@ -63,6 +72,8 @@ impl Report<'_> {
             }
             context
         };
+        // The response first, since a dead letter keeps only the request.
+        let response_payload = self.answer.map(|answer| payloads.add(&answer.outcome.payload));
         Record {
             version: "1.0",
             timestamp: format!("{:.3}", jiff::Timestamp::now()),
@@ -72,31 +83,44 @@ impl Report<'_> {
                 "condition": self.failure.map_or(json!("Success"), |cause| json!(cause)),
                 "approximateInvokeCount": self.runs,
             }),
-            request_payload: embed(&event.payload),
+            request_payload: payloads.add(&event.payload),
             response_context: self.answer.map(response_context),
-            response_payload: self.answer.map(|answer| embed(&answer.outcome.payload)),
+            response_payload,
         }
     }
 }
 
-/// JSON is kept byte for byte, and anything else becomes a string. Records nest as destinations chain, so a
-/// payload that is too large for an event is left out.
-fn embed(payload: &[u8]) -> Box<RawValue> {
-    let fits = |bytes: usize| bytes <= limits::ASYNC_REQUEST_BYTES;
-    let raw = |value: Value| to_raw_value(&value).expect("it is JSON");
-    let as_text =
-        || raw(if payload.is_empty() { Value::Null } else { json!(String::from_utf8_lossy(payload)) });
-    let embedded = fits(payload.len()).then(|| serde_json::from_slice(payload).unwrap_or_else(|_| as_text()));
-    let embedded = embedded.filter(|embedded| fits(embedded.get().len()));
-    embedded.unwrap_or_else(|| raw(json!({ "omittedBytes": payload.len() })))
+/// Records nest as destinations chain, so a payload may not fit.
+struct Embedding {
+    room: usize,
+    is_whole: bool,
+}
+
+impl Embedding {
+    /// JSON is kept byte for byte, and anything else becomes a string.
+    fn add(&mut self, payload: &[u8]) -> Box<RawValue> {
+        let raw = |value: Value| to_raw_value(&value).expect("it is JSON");
+        let as_text =
+            |_| raw(if payload.is_empty() { Value::Null } else { json!(String::from_utf8_lossy(payload)) });
+        let embedded: Box<RawValue> = serde_json::from_slice(payload).unwrap_or_else(as_text);
+        if let Some(room) = self.room.checked_sub(embedded.get().len()) {
+            self.room = room;
+            return embedded;
+        }
+        self.is_whole = false;
+        raw(json!({ "omittedBytes": payload.len() }))
+    }
 }
 
 #[test]
-fn json_is_embedded_byte_for_byte_and_nothing_grows_past_the_limit() {
+fn json_is_embedded_byte_for_byte_and_what_does_not_fit_is_told_of() {
     let exact = r#"{"z": 123456789012345678901234567890, "a": [1.10, 1e400, -0, "\ud800"], "z": 2}"#;
+    let mut payloads = Embedding { room: 1 << 20, is_whole: true };
 
-    assert_eq!(embed(exact.as_bytes()).get(), exact);
-    assert_eq!(embed(b"").get(), "null");
-    assert_eq!(embed(b"not\njson").get(), r#""not\njson""#);
-    assert_eq!(embed(&[0xff; 500_000]).get(), r#"{"omittedBytes":500000}"#);
+    assert_eq!(payloads.add(exact.as_bytes()).get(), exact);
+    assert_eq!(payloads.add(b"").get(), "null");
+    assert_eq!(payloads.add(b"not\njson").get(), r#""not\njson""#);
+    assert!(payloads.is_whole);
+    assert_eq!(payloads.add(&[0xff; 500_000]).get(), r#"{"omittedBytes":500000}"#);
+    assert!(!payloads.is_whole);
 }

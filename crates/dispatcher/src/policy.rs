@@ -15,9 +15,6 @@ use crate::schedule::Room;
 const DEFAULT_RETRIES: u8 = 2;
 const DEFAULT_MAX_AGE_S: u32 = 6 * 3600;
 const MAX_HOPS: u8 = 16;
-/// With the back-off, these last over four hours. Only then does the default age limit apply to an event whose function has
-/// never failed it, so that one which brings down every worker that it runs on does not do so for ever.
-const INTERRUPTIONS_BEFORE_AGE_LIMIT: u8 = u8::MAX;
 /// With the back-off, these last over an hour and a half, which is longer than any init may take.
 const MAX_INIT_TIMEOUTS: u8 = 100;
 
@@ -88,9 +85,8 @@ pub fn room(catalog: &Catalog, tenant: TenantId, function: &str) -> Room {
 
 /// `now_ms` is by the stores' clock.
 pub fn reason_not_to_run(event: &Event, progress: &Progress, terms: &Terms, now_ms: u64) -> Option<Cause> {
-    // Only the tenant can let an event expire that has never run.
-    let has_run = progress.attempts > 0 || progress.interruptions == INTERRUPTIONS_BEFORE_AGE_LIMIT;
-    let max_age_s = terms.policy.max_age_s.or(has_run.then_some(DEFAULT_MAX_AGE_S));
+    // Only the tenant can let an event expire that its function has never failed.
+    let max_age_s = terms.policy.max_age_s.or((progress.attempts > 0).then_some(DEFAULT_MAX_AGE_S));
     let age_ms = now_ms
         .saturating_sub(event.accepted_unix_ms.max(progress.redriven_unix_ms).max(terms.ages_from_unix_ms));
     if max_age_s.is_some_and(|max_age_s| age_ms > u64::from(max_age_s) * 1000) {
@@ -179,8 +175,7 @@ pub mod tests {
     fn an_event_that_never_ran_expires_only_if_its_tenant_says_so() {
         let (never_ran, ran) = (Progress::default(), Progress { attempts: 1, ..Progress::default() });
         let redriven = Progress { redriven_unix_ms: A_YEAR_MS, ..Progress::default() };
-        let [interrupted_often, interrupted_for_hours] =
-            [254, 255].map(|interruptions| Progress { interruptions, ..Progress::default() });
+        let interrupted_for_hours = Progress { interruptions: u8::MAX, ..Progress::default() };
         let (unset, a_minute) =
             (EventPolicy::default(), EventPolicy { max_age_s: Some(60), ..Default::default() });
         let terms = |policy: &EventPolicy, ages_from_unix_ms| Terms {
@@ -200,8 +195,8 @@ pub mod tests {
         assert_eq!(after_a_year(&never_ran, &a_minute), Some(Cause::EventAgeExceeded));
         assert_eq!(after_a_year(&ran, &unset), Some(Cause::EventAgeExceeded));
         assert_eq!(after_a_year(&redriven, &a_minute), None);
-        assert_eq!(after_a_year(&interrupted_often, &unset), None);
-        assert_eq!(after_a_year(&interrupted_for_hours, &unset), Some(Cause::EventAgeExceeded));
+        assert_eq!(after_a_year(&interrupted_for_hours, &unset), None);
+        assert_eq!(after_a_year(&interrupted_for_hours, &a_minute), Some(Cause::EventAgeExceeded));
         assert_eq!((resumed_ago(59_000), resumed_ago(61_000)), (None, Some(Cause::EventAgeExceeded)));
     }
 

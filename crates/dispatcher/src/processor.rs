@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use event_log::{Depth, Replica, Shard, Slot};
 use futures::future::join_all;
 use mappings::Pollers;
+use model::TenantId;
 use tokio::sync::{Notify, SetOnce};
 use tokio::task::spawn_local;
 use tokio::time::timeout;
@@ -137,6 +138,18 @@ impl ShardProcessor {
         self.later.borrow_mut().insert((unix_ms, slot));
     }
 
+    /// Makes all of a tenant's events due now.
+    pub fn end_waits(&self, tenant: TenantId) {
+        let (mut ledger, now_ms) = (self.ledger.borrow_mut(), self.now_ms());
+        for &(_, slot) in self.later.borrow().iter() {
+            let event = ledger.waiting(slot);
+            if event.is_some_and(|it| it.target.tenant == tenant && it.progress.not_before_unix_ms > now_ms) {
+                ledger.progress(slot, |progress| progress.not_before_unix_ms = 0);
+            }
+        }
+        self.stir();
+    }
+
     pub fn replica(&self, server: usize) -> Option<Replica> {
         self.replicas.borrow()[server].clone()
     }
@@ -202,8 +215,12 @@ impl ShardProcessor {
             if event.progress.not_before_unix_ms > now_ms {
                 later.insert((event.progress.not_before_unix_ms, slot));
             } else {
-                let lane =
-                    LaneId { function: event.target.function.as_str().into(), has_records: event.is_record };
+                let lane = LaneId {
+                    function: event.target.function.as_str().into(),
+                    qualifier: event.target.qualifier.clone(),
+                    has_retries: event.progress.attempts > 0,
+                    has_records: event.is_record,
+                };
                 self.schedule.borrow_mut().push(event.target.tenant, lane, slot, event.weight, now);
             }
         }

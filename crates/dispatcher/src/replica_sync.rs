@@ -177,6 +177,8 @@ impl ReplicaSync<'_> {
         for record in entry.records {
             if let (Record::Batch(batch, events), Part::News) = (&record, part)
                 && !ledger.has_seen(*batch)
+                // Ticks and destinations' records have a rate of their own.
+                && batch.writer != self.processor.services.queue.writer
             {
                 let (mut rates, now_ms) = (self.processor.write_rates.borrow_mut(), self.processor.now_ms());
                 events.iter().for_each(|(.., event)| rates.count(event, now, now_ms));

@@ -122,7 +122,7 @@ impl Ticker {
         let take = move || {
             // A restore writes an account in parts, so its functions may still lack their secrets.
             let timetable = timetable.as_mut().filter(|_| !catalog.is_being_restored)?;
-            timetable.follow(catalog, |tenant| Shard::of(tenant) == shard);
+            timetable.follow(catalog, now, |tenant| Shard::of(tenant) == shard);
             may_tick.then(|| timetable.take_due(now))
         };
         spawn_blocking(take).await.ok().flatten().unwrap_or_default()

@@ -32,6 +32,8 @@ pub struct EventQueue {
     shards: Arc<[Arc<Intake>]>,
     limits: BacklogLimits,
     pub clock: StoreClock,
+    /// This process, as its batches name it.
+    pub writer: Writer,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
@@ -104,7 +106,7 @@ impl EventQueue {
         // Ticks and destinations' records must not wait behind the flood that they may follow from.
         let shares_rates = config.node.role != Role::Dispatcher;
         spawn(follow_heartbeats(Bus { servers }, shards.clone(), shares_rates));
-        Ok(Self { shards, limits: BacklogLimits::new(&config.settings), clock })
+        Ok(Self { shards, limits: BacklogLimits::new(&config.settings), clock, writer })
     }
 
     /// Returns once a majority of the servers has synced the event to disk.

@@ -42,10 +42,19 @@ pub struct Run<'a> {
     pub invocation: Invocation,
     /// The function's.
     pub timeout: Duration,
+    /// Whether the events are still ours to run. See [`Invoker::invoke_event`].
+    pub may_start: &'a dyn Fn() -> bool,
 }
 
 pub async fn deliver<D: Delivery>(invoker: &Invoker, run: Run<'_>, mut delivery: D) -> D::Outcome {
-    let answer = invoker.invoke_event(run.partition, run.target, run.pass, &run.invocation, run.timeout);
+    let answer = invoker.invoke_event(
+        run.partition,
+        run.target,
+        run.pass,
+        &run.invocation,
+        run.timeout,
+        run.may_start,
+    );
     match extending(&mut delivery, run.timeout + TIMEOUT_MARGIN, answer).await {
         Ok(answer) => delivery.settle(answer).await,
         Err(error) => delivery.release(error).await,

@@ -3,14 +3,18 @@
 //! An event must begin soon after its lease was granted, to have its whole timeout. So if its payload is slow to arrive, it
 //! takes a second lease, and that must not bring the payload again.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use lease::Time;
 use lease::tuning::EXPIRED_PAYLOAD_LIFE;
-use protocol::{Run, Ticket, WorkerRequest};
+use protocol::{Refusal, Run, Ticket, WorkerRequest};
 use wire::{Sender, now};
 
 /// A large payload is queued only behind fewer bytes than this, since its run holds a sandbox while it waits.
 const MAX_BYTES_AHEAD: usize = 2 << 20;
+/// After a link has drained, before it takes a new payload.
+const PAUSE: Duration = Duration::from_secs(1);
 /// Payloads of up to this size overtake larger ones on a link.
 pub const SMALL_PAYLOAD_BYTES: usize = 64 << 10;
 
@@ -20,6 +24,10 @@ pub struct LargePayloads {
     /// Those that it may have kept.
     expired: Vec<(SentPayload, Time)>,
     paused_until: Time,
+    /// Of all that have been queued.
+    total_bytes: usize,
+    /// How many of those were ahead of the last ping.
+    pinged_bytes: usize,
 }
 
 pub struct SentPayload {
@@ -27,6 +35,10 @@ pub struct SentPayload {
     bytes: Bytes,
     ticket: Ticket,
     was_kept: bool,
+    /// [`LargePayloads::total_bytes`], up to its end.
+    ends_at: usize,
+    /// It outlasted its lease, and no ping from behind it has been answered. A run would wait behind it too.
+    is_arriving: bool,
 }
 
 impl LargePayloads {
@@ -38,8 +50,10 @@ impl LargePayloads {
         } else {
             link.send(&WorkerRequest::RunAheadOfPayload(run, payload.len()));
             link.send_with_payload(&WorkerRequest::Payload(ticket), payload);
+            self.total_bytes += payload.len();
         }
-        SentPayload { bytes: payload.clone(), ticket, was_kept: kept.is_some() }
+        let ends_at = kept.as_ref().map_or(self.total_bytes, |(earlier, _)| earlier.ends_at);
+        SentPayload { bytes: payload.clone(), ticket, was_kept: kept.is_some(), ends_at, is_arriving: false }
     }
 
     /// Whether a payload may be sent now, on a link that has so many bytes queued.
@@ -48,29 +62,49 @@ impl LargePayloads {
         if is_paused {
             self.pause_until_drained(queued_bytes);
         }
-        !is_paused && queued_bytes < MAX_BYTES_AHEAD || self.may_be_kept(payload)
+        match self.expired.iter().rfind(|(sent, _)| sent.is(payload)) {
+            Some((sent, _)) => !sent.is_arriving,
+            None => !is_paused && queued_bytes < MAX_BYTES_AHEAD,
+        }
+    }
+
+    pub fn wants_ping(&self) -> bool {
+        self.expired.iter().any(|(sent, _)| sent.is_arriving)
+    }
+
+    pub fn pinged(&mut self, queued_bytes: usize) {
+        self.pinged_bytes = self.total_bytes.saturating_sub(queued_bytes);
+    }
+
+    pub fn answered(&mut self) {
+        for (sent, at) in self.expired.iter_mut().filter(|(sent, _)| sent.is_arriving) {
+            (sent.is_arriving, *at) = (sent.ends_at > self.pinged_bytes, now());
+        }
     }
 
     pub fn may_be_kept(&self, payload: &Bytes) -> bool {
         self.expired.iter().any(|(sent, _)| sent.is(payload))
     }
 
-    pub fn note_expired(&mut self, sent: SentPayload, queued_bytes: usize) {
-        // Other payloads delay even a run that brings none by too much.
-        if sent.was_kept {
-            self.pause_until_drained(queued_bytes);
+    pub fn note_refused(&mut self, sent: SentPayload, refusal: Refusal, queued_bytes: usize) {
+        match refusal {
+            // Other payloads delay even a run that brings none by too much.
+            Refusal::Expired | Refusal::Stale if sent.was_kept => self.pause_until_drained(queued_bytes),
+            Refusal::Expired => {}
+            _ => return,
         }
-        self.expired.push((sent, now()));
+        let is_arriving = sent.ends_at + queued_bytes > self.total_bytes;
+        self.expired.push((SentPayload { is_arriving, ..sent }, now()));
     }
 
     fn pause_until_drained(&mut self, queued_bytes: usize) {
         if queued_bytes > SMALL_PAYLOAD_BYTES {
-            self.paused_until = now() + EXPIRED_PAYLOAD_LIFE;
+            self.paused_until = now() + PAUSE;
         }
     }
 
     pub fn forget_old(&mut self) {
-        self.expired.retain(|(_, at)| now() - *at < EXPIRED_PAYLOAD_LIFE);
+        self.expired.retain(|(sent, at)| sent.is_arriving || now() - *at < EXPIRED_PAYLOAD_LIFE);
     }
 }
 

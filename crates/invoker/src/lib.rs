@@ -11,6 +11,7 @@ pub mod lineage;
 mod owners;
 mod relay_lease;
 mod retry_budget;
+mod send_window;
 mod shared;
 mod stream;
 mod tallies;
@@ -80,6 +81,9 @@ impl Invoker {
     }
 
     /// Runs a queued event at most once. Its timeout starts when it is sent to a worker.
+    ///
+    /// `may_start` is asked with each lease in hand. So whoever takes over after it has turned false finds every run of ours
+    /// among the owner's [`runs_before`](Self::runs_before), however long this process was paused.
     pub async fn invoke_event(
         &self,
         partition: PartitionId,
@@ -87,9 +91,10 @@ impl Invoker {
         pass: &AuthContext,
         invocation: &Invocation,
         timeout_hint: Duration,
+        may_start: &dyn Fn() -> bool,
     ) -> Result<Answer, InvokeError> {
         let begin = move |now| Call::begin_event(invocation.request_id, partition, timeout_hint, now);
-        self.drive(begin, Origin::Queued(Duration::ZERO, None), target, pass, invocation, None).await.0
+        self.drive(begin, Origin::Event(may_start), target, pass, invocation, None).await.0
     }
 
     /// The share of placement nodes that this thread has a link to, times the share of workers that answer it.
@@ -114,6 +119,7 @@ impl Invoker {
         let own = Cell::default();
         let (mut queued_for, outstanding, relayed) = match origin {
             Origin::Queued(time, relayed) => (time, &own, relayed),
+            Origin::Event(_) => (Duration::ZERO, &own, None),
             Origin::FirstRun(outstanding, relayed) => (Duration::ZERO, outstanding, relayed),
         };
         loop {
@@ -187,6 +193,9 @@ impl Invoker {
             now = wire::now();
             let event = match (event, relayed) {
                 (CallEvent::Ready, Some(lease)) if !lease.covers(PERMIT_TERM, now) => CallEvent::TimeUp,
+                (CallEvent::Ready, _) if matches!(origin, Origin::Event(may_start) if !may_start()) => {
+                    return (Err(InvokeError::Unavailable), sent - arrived);
+                }
                 (event, _) => event,
             };
             open.call.outwait(outstanding.get());
@@ -261,6 +270,8 @@ fn begin(
 enum Origin<'a> {
     /// The invoke took this long to reach this thread. That counts as part of the first lease's time.
     Queued(Duration, Relayed<'a>),
+    /// It is an event, which starts only while this holds.
+    Event(&'a dyn Fn() -> bool),
     /// It is a second run. The first run's call must outwait its permit too.
     FirstRun(&'a Cell<IssuedPermit>, Relayed<'a>),
 }

@@ -22,6 +22,7 @@ use wire::{Identity, Limits, Receiver, Sender, now};
 use crate::large_payloads::{LargePayloads, SMALL_PAYLOAD_BYTES, SentPayload};
 use crate::owners::Owners;
 use crate::relay_lease::{RelayLease, Relayed};
+use crate::send_window::SendWindow;
 use crate::stream::{Arrival, Relay, StreamSender};
 use crate::tickets::Tickets;
 
@@ -37,6 +38,7 @@ pub struct Workers {
     identity: Identity,
     /// Our own address, if this is a front-end.
     frontend: Option<SocketAddr>,
+    sends_events: bool,
     owners: Rc<Owners>,
     workers: RefCell<FxHashMap<SocketAddr, Rc<Worker>>>,
 }
@@ -48,6 +50,7 @@ impl Workers {
         let workers = Self {
             identity: identity.clone(),
             frontend,
+            sends_events: config.node.role == Role::Dispatcher,
             owners: owners.clone(),
             workers: RefCell::default(),
         };
@@ -79,7 +82,8 @@ impl Workers {
 
     fn dial(&self, address: SocketAddr) -> Rc<Worker> {
         let owners = self.owners.clone();
-        let (state, answered, doubted, watched, silences) = Default::default();
+        let state = State { window: self.sends_events.then(SendWindow::default), ..State::default() }.into();
+        let (answered, doubted, watched, silences) = Default::default();
         let worker = Rc::new(Worker { address, owners, state, answered, doubted, watched, silences });
         let (linked, identity, frontend) = (worker.clone(), self.identity.clone(), self.frontend);
         spawn_local(async move {
@@ -114,6 +118,7 @@ struct State {
     reach: Reach,
     runs: Tickets<SentRun>,
     large_payloads: LargePayloads,
+    window: Option<SendWindow>,
     /// The runs whose responses may be streamed, until the worker has said how they ended.
     streams: FxHashMap<Ticket, mpsc::UnboundedSender<Arrival>>,
 }
@@ -146,11 +151,7 @@ impl Worker {
     /// On `Ready` the invocation must be sent at once.
     pub async fn until_ready_for(&self, invocation: &Invocation, asked_at: Time, until: Time) -> CallEvent {
         let event = self.offer(asked_at, until).await;
-        let must_wait = || {
-            invocation.payload.len() > SMALL_PAYLOAD_BYTES
-                && !self.state.borrow_mut().admits_large(&invocation.payload)
-        };
-        while event == CallEvent::Ready && must_wait() {
+        while event == CallEvent::Ready && !self.state.borrow_mut().admits(&invocation.payload) {
             if now() >= until.min(asked_at + MAX_WAIT_FOR_LINK) {
                 return CallEvent::TimeUp;
             }
@@ -217,7 +218,8 @@ impl Worker {
 
     /// `None` if there is no link, or no room on it.
     fn send<'a>(&'a self, terms: Terms<'a>, invocation: &Invocation) -> Option<Sent<'a>> {
-        let State { link, runs, large_payloads, .. } = &mut *self.state.borrow_mut();
+        let state = &mut *self.state.borrow_mut();
+        let State { link, runs, large_payloads, window, .. } = state;
         let fits =
             |link: &&Sender<_>| !link.is_closed() && link.room() > invocation.payload.len() + HEADROOM_BYTES;
         let link = link.as_ref().filter(fits)?;
@@ -249,6 +251,8 @@ impl Worker {
             runs.get_mut(ticket).expect("it has just been inserted").large_payload = Some(Box::new(sent));
         } else {
             link.send_with_payload(&WorkerRequest::Run(run), payload);
+            window.iter_mut().for_each(|window| window.sent(payload.len()));
+            state.ping_if_wanted();
         }
         Some(Sent { worker: self, ticket, may_have_twin: grant.retry_on_host_loss, outstanding })
     }
@@ -289,6 +293,7 @@ impl Worker {
             let mut state = self.state.borrow_mut();
             state.link = Some(sender);
             state.reach.linked();
+            state.window.iter_mut().for_each(|window| *window = SendWindow::default());
             state.offer(now());
         }
         while let Ok((reply, payload)) = receiver.recv_with_payload().await {
@@ -297,6 +302,7 @@ impl Worker {
             match reply {
                 Reply::Ready => {
                     self.judge(|reach| reach.accepted(now));
+                    self.state.borrow_mut().ping_answered(now);
                     self.answered.notify_waiters();
                 }
                 Reply::Done(ticket, outcome) => {
@@ -314,6 +320,7 @@ impl Worker {
         }
         self.state.borrow_mut().link = None;
         self.state.borrow_mut().streams.clear();
+        self.state.borrow_mut().large_payloads = LargePayloads::default();
         self.judge(Reach::link_lost);
         self.state.borrow_mut().runs.retain(|run| {
             _ = run.state.end(CallEvent::LinkLost);
@@ -388,12 +395,14 @@ impl State {
             }
             Some(run) => {
                 run.permit = IssuedPermit::default();
-                if let Some(sent) =
-                    run.large_payload.take_if(|_| event == CallEvent::Refused(Refusal::Expired))
+                if let CallEvent::Refused(refusal) = event
+                    && let Some(sent) = run.large_payload.take()
                 {
-                    self.large_payloads.note_expired(*sent, queued_bytes(&self.link));
+                    self.large_payloads.note_refused(*sent, refusal, queued_bytes(&self.link));
                 }
-                run.state.end(event)
+                let ended = run.state.end(event);
+                self.ping_if_wanted();
+                ended
             }
             None => Err(event),
         }
@@ -408,15 +417,33 @@ impl State {
         }
     }
 
-    fn admits_large(&mut self, payload: &Bytes) -> bool {
-        self.large_payloads.admits(payload, queued_bytes(&self.link))
+    fn admits(&mut self, payload: &Bytes) -> bool {
+        match payload.len() {
+            bytes @ ..=SMALL_PAYLOAD_BYTES => self.window.as_ref().is_none_or(|window| window.admits(bytes)),
+            _ => self.large_payloads.admits(payload, queued_bytes(&self.link)),
+        }
+    }
+
+    fn ping_answered(&mut self, now: Time) {
+        self.window.iter_mut().for_each(|window| window.answered(now));
+        self.large_payloads.answered();
+        self.ping_if_wanted();
+    }
+
+    /// Its answer tells what has arrived.
+    fn ping_if_wanted(&mut self) {
+        if self.window.as_ref().is_some_and(SendWindow::wants_ping) || self.large_payloads.wants_ping() {
+            self.offer(now());
+        }
     }
 
     fn offer(&mut self, now: Time) {
         if self.reach.offer(now)
             && let Some(link) = &self.link
         {
+            self.large_payloads.pinged(queued_bytes(&self.link));
             link.send(&WorkerRequest::Ping);
+            self.window.iter_mut().for_each(|window| window.pinged(now));
         }
     }
 }

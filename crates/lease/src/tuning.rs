@@ -55,8 +55,8 @@ pub fn queue_timeout(budget: Duration) -> Duration {
 pub const REFUSAL_MARGIN: Duration = ms(200);
 /// A queued start that no invoke waits for is dropped after this long, unless it is for provisioned concurrency.
 pub const UNCLAIMED_START_TIMEOUT: Duration = ms(1000);
-/// A worker keeps the large payload of a run that was too late to begin for this long, for its next lease.
-pub const EXPIRED_PAYLOAD_LIFE: Duration = ms(1000);
+/// A worker keeps the large payload of a run that was too late to begin for this long after it has arrived, for its next lease.
+pub const EXPIRED_PAYLOAD_LIFE: Duration = ms(3000);
 
 // A run's start permit.
 

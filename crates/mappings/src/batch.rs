@@ -60,7 +60,7 @@ impl<T> Pending<T> {
     pub fn event(&self, mapping: &Mapping, before: &str, after: &str) -> (Bytes, usize) {
         let (mut bytes, mut count) = (0, 0);
         for (_, length) in self.records.iter().take(mapping.batch_size as usize) {
-            if bytes + length > MAX_RECORDS_BYTES {
+            if count > 0 && bytes + length > MAX_RECORDS_BYTES {
                 break;
             }
             (bytes, count) = (bytes + length, count + 1);

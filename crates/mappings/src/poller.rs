@@ -25,9 +25,7 @@ use crate::lanes::LanePermit;
 use crate::spec::Spec;
 use crate::status::Status;
 use crate::supervisor::Shared;
-use crate::tuning::{
-    DRAIN_TIMEOUT, KAFKA_TRANSFER_BYTES, MAX_BACKOFF, MAX_SUSPENSION, MIN_BACKOFF, SETTINGS_MAX_AGE,
-};
+use crate::tuning::{DRAIN_TIMEOUT, KAFKA_TRANSFER_BYTES, MAX_BACKOFF, MAX_SUSPENSION, MIN_BACKOFF};
 
 /// What all of a thread's pollers share.
 pub struct Links {
@@ -56,7 +54,8 @@ pub struct Poller {
     lanes_name: String,
     spec: RefCell<Rc<Spec>>,
     access: RefCell<Rc<Spec>>,
-    confirmed_at: Cell<Option<Instant>>,
+    /// How many requests for messages are under way at its queue.
+    pub receives: Cell<u32>,
     suspended_at: Cell<Option<Instant>>,
     held_bytes: Rc<Cell<u64>>,
     switched_off: CancellationToken,
@@ -72,7 +71,7 @@ pub struct Admission {
 impl Poller {
     /// `key` is the mapping's, among its account's resources.
     pub fn new(links: Rc<Links>, key: String, spec: Rc<Spec>, budget: Rc<Budget>, status: Status) -> Self {
-        let (grants, confirmed_at, suspended_at, held_bytes, abort) = Default::default();
+        let (grants, receives, suspended_at, held_bytes, abort) = Default::default();
         let switched_off = CancellationToken::new();
         let (stop, transfers) = (switched_off.child_token(), Semaphore::new(KAFKA_TRANSFER_BYTES));
         let lanes_name = match &spec.mapping.source {
@@ -96,7 +95,7 @@ impl Poller {
             lanes_name,
             spec,
             access,
-            confirmed_at,
+            receives,
             suspended_at,
             held_bytes,
             switched_off,
@@ -155,7 +154,7 @@ impl Poller {
     /// The spec with every change that was acknowledged before this call. Only that may drop a message that has been read.
     /// `None` if the mapping is off, or if the poller has stopped and gets no proof.
     pub async fn current_spec(&self) -> Option<Rc<Spec>> {
-        let (asked_at, tenant) = (Instant::now(), self.spec().target.tenant);
+        let tenant = self.spec().target.tenant;
         let confirm = async {
             let current = self.links.current_for(tenant).await;
             let changed = current.account_revisions.get(&tenant).copied().unwrap_or(current.revision);
@@ -170,10 +169,7 @@ impl Poller {
             is_confirmed = self.status.waiting(cause, confirm) => is_confirmed,
             () = give_up => false,
         };
-        (is_confirmed && self.until_resumed().await).then(|| {
-            self.confirmed_at.update(|at| at.max(Some(asked_at)));
-            self.spec()
-        })
+        (is_confirmed && self.until_resumed().await).then(|| self.spec())
     }
 
     /// `None` in the same cases.
@@ -185,10 +181,7 @@ impl Poller {
             permit =
                 Some(self.switched_off.run_until_cancelled(runs.start(SourceKind::Mapping, limit)).await?);
         }
-        if self.confirmed_at.get().is_none_or(|at| at.elapsed() > SETTINGS_MAX_AGE) {
-            self.current_spec().await?;
-        }
-        self.until_resumed().await.then_some(Admission { _permit: permit })
+        self.current_spec().await.map(|_| Admission { _permit: permit })
     }
 
     pub fn try_take_lane(&self, partition: i32, limit: u32) -> Option<LanePermit> {
@@ -240,6 +233,7 @@ impl Poller {
         &self,
         _admission: Admission,
         payload: Bytes,
+        may_start: &dyn Fn() -> bool,
         delivery: D,
     ) -> D::Outcome {
         let (target, request_id) = (&self.spec().target, RequestId::random());
@@ -251,7 +245,7 @@ impl Poller {
         let Some((partition, timeout)) = terms else { return delivery.release(InvokeError::NotFound).await };
         let invocation =
             Invocation { request_id, qualifier: target.qualifier.clone(), payload, ..Invocation::default() };
-        let run = Run { partition, target, pass: &AuthContext::default(), invocation, timeout };
+        let run = Run { partition, target, pass: &AuthContext::default(), invocation, timeout, may_start };
         deliver(&self.links.invoker, run, delivery).await
     }
 

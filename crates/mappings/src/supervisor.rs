@@ -44,6 +44,8 @@ pub(crate) struct Shared {
     /// When the shard was last taken over from a dispatcher that had been lost.
     pub orphaned_at: Mutex<Option<Instant>>,
     statuses: Mutex<HashMap<Key, Status>>,
+    /// The mappings that may still take a message from their brokers.
+    polling: Mutex<HashSet<Key>>,
     is_busy: AtomicBool,
     is_dropped: AtomicBool,
 }
@@ -74,6 +76,7 @@ impl Pollers {
             ends_wanted: Mutex::default(),
             works_until: Mutex::new(Instant::now()),
             statuses: Mutex::default(),
+            polling: Mutex::default(),
             is_busy: false.into(),
             is_dropped: false.into(),
         });
@@ -135,6 +138,10 @@ impl Pollers {
 
     pub fn statuses(&self) -> Vec<(Key, TriggerStatus)> {
         lock(&self.0.statuses).iter().map(|(key, status)| (key.clone(), status.get())).collect()
+    }
+
+    pub fn is_polling(&self, tenant: TenantId, key: &str) -> bool {
+        lock(&self.0.polling).contains(&(tenant, key.to_owned()))
     }
 
     pub fn status(&self, tenant: TenantId, key: &str) -> Option<TriggerStatus> {
@@ -224,6 +231,11 @@ impl Supervisor {
         let missing = self.wanted.iter().filter(|(key, _)| is_working && !running.contains(key));
         let started: Vec<_> = missing.map(|(key, spec)| (key.clone(), self.start(key, spec))).collect();
         self.pollers.extend(started);
+        let polls = |poller: &Weak<Poller>| {
+            poller.upgrade().is_some_and(|it| it.is_running() || it.receives.get() > 0)
+        };
+        let polling = self.pollers.iter().filter(|(_, poller)| polls(poller));
+        *lock(&self.shared.polling) = polling.map(|(key, _)| key.clone()).collect();
         self.shared.is_busy.store(!self.pollers.is_empty(), Ordering::Relaxed);
     }
 

@@ -16,8 +16,6 @@ pub const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 pub const MAX_ERROR_CHARS: usize = 400;
 /// A wait for memory, or for proof that the settings are current, is shown as a problem once it has lasted this long.
 pub const LONG_WAIT: Duration = Duration::from_secs(3);
-/// A run starts only by settings that were known to be current this recently.
-pub const SETTINGS_MAX_AGE: Duration = Duration::from_millis(500);
 /// A stopping poller gives back the messages that the platform can't start for this long.
 pub const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 /// So does one whose mapping is enabled, but can't run anything for this long.
@@ -82,6 +80,8 @@ pub const SQS_MIN_HOLD: Duration = Duration::from_secs(2);
 
 /// Each takes a connection.
 pub const KAFKA_MAX_PARTITIONS: usize = 256;
+/// As JSON, which is a third larger. One that is too large for a client's invoke runs alone.
+pub const KAFKA_MAX_RECORD_BYTES: usize = MAX_ANSWER_BYTES * 3 / 2;
 pub const KAFKA_FETCH_BYTES: i32 = 2 << 20;
 /// A mapping reads this much of its long answers at a time. The others wait in their sockets.
 pub const KAFKA_TRANSFER_BYTES: usize = 8 << 20;

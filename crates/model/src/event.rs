@@ -60,7 +60,7 @@ pub enum Cause {
     Interrupted,
     /// The function's init was still going on at the timeout, on every one of many tries.
     InitTimedOut,
-    /// It succeeded, but the tenant's quota had no room for the record for its destination.
+    /// It succeeded, but the tenant's quota had no room for the record for its destination, or the record none for a payload.
     DestinationFull,
     /// It succeeded, but its function's role does not allow invoking its destination. Since cluster version 11.
     DestinationDenied,

@@ -1,8 +1,10 @@
 //! Lambda's event source mappings, which feed a function from a queue or topic on the tenant's own broker.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use uuid::Uuid;
 
 use crate::Destination;
 
@@ -22,6 +24,22 @@ pub struct Mapping {
     pub max_concurrency: Option<u32>,
     pub tags: BTreeMap<String, String>,
     pub modified_unix_ms: u64,
+    /// A Kafka mapping's, until `window_s` is set.
+    #[serde(default, with = "crate::Since::<11>")]
+    pub has_default_window: bool,
+}
+
+impl Mapping {
+    /// Lambda's, which no call can ask for.
+    const DEFAULT_KAFKA_WINDOW: Duration = Duration::from_millis(500);
+
+    pub fn window(&self) -> Duration {
+        if self.has_default_window {
+            Self::DEFAULT_KAFKA_WINDOW
+        } else {
+            Duration::from_secs(self.window_s.into())
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -73,6 +91,9 @@ pub struct KafkaTopic {
     /// See [`PartitionEnd::checksum`].
     #[serde(default, with = "crate::Since::<11>")]
     pub end_checksums: BTreeMap<i32, u32>,
+    /// See [`PartitionEnd::topic_id`].
+    #[serde(default, with = "crate::Since::<11>")]
+    pub id_at_creation: Option<Uuid>,
 }
 
 impl KafkaTopic {
@@ -80,13 +101,18 @@ impl KafkaTopic {
         Self {
             ends_at_creation: Some(ends.iter().map(|(index, end)| (*index, end.offset)).collect()),
             end_checksums: ends.iter().filter_map(|(index, end)| Some((*index, end.checksum?))).collect(),
+            id_at_creation: ends.values().find_map(|end| end.topic_id),
             ..self
         }
     }
 
     pub fn end_at_creation(&self, partition: i32) -> Option<PartitionEnd> {
         let offset = *self.ends_at_creation.as_ref()?.get(&partition)?;
-        Some(PartitionEnd { offset, checksum: self.end_checksums.get(&partition).copied() })
+        Some(PartitionEnd {
+            offset,
+            checksum: self.end_checksums.get(&partition).copied(),
+            topic_id: self.id_at_creation,
+        })
     }
 }
 
@@ -96,8 +122,10 @@ pub type TopicEnds = BTreeMap<i32, PartitionEnd>;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PartitionEnd {
     pub offset: i64,
-    /// Of what is just before the offset, if it could be read in time. It tells this topic from a later one of the same name.
+    /// Of what is just before the offset, if it could be read in time. It tells this log from one that has replaced it.
     pub checksum: Option<u32>,
+    /// It tells this topic from a later one of the same name. Brokers before Kafka 2.8 give none.
+    pub topic_id: Option<Uuid>,
 }
 
 /// One of a topic's partitions, or with 0 any one of the runs that a queue may have at once.

@@ -66,6 +66,9 @@ pub struct Timer {
     /// The last tick of the timers that it has replaced.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub earlier_tick_unix_ms: Option<u64>,
+    /// When it was restored from a backup, which does not say which of its ticks have run.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restored_unix_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -109,6 +112,9 @@ pub struct TriggerStatus {
     /// No tick from this one on has been queued.
     #[serde(default, with = "Since::<11>")]
     pub failing_since_unix_ms: Option<u64>,
+    /// Whether a mapping, even one that has been disabled or deleted, may still take a message from its broker.
+    #[serde(default, with = "Since::<11>")]
+    pub is_polling: bool,
 }
 
 impl Resource {
@@ -117,6 +123,14 @@ impl Resource {
             Self::Schedule(Schedule { timer, .. }) | Self::Rule(Rule { timer, .. }) => Some(timer),
             _ => None,
         }
+    }
+
+    /// No checkpoint of the cluster that it is restored into has covered its timer.
+    pub fn restored_at(mut self, unix_ms: u64) -> Self {
+        if let Self::Schedule(Schedule { timer, .. }) | Self::Rule(Rule { timer, .. }) = &mut self {
+            (timer.revision, timer.restored_unix_ms) = (Revision(0), Some(unix_ms));
+        }
+        self
     }
 
     /// Gives a new timer its revision. So too one from a backup, whose revision may be another cluster's.

@@ -67,7 +67,7 @@ impl Timetable {
     }
 
     /// Takes in the changes to those tenants' timers.
-    pub fn follow(&mut self, catalog: Arc<Catalog>, is_ours: impl Fn(TenantId) -> bool) {
+    pub fn follow(&mut self, catalog: Arc<Catalog>, now: u64, is_ours: impl Fn(TenantId) -> bool) {
         let (old, none) = (std::mem::replace(&mut self.catalog, catalog.clone()), Arc::<Account>::default());
         let gone = old.accounts.keys().filter(|id| is_ours(**id) && !catalog.accounts.contains_key(*id));
         let ours = catalog.accounts.iter().filter(|(id, _)| is_ours(**id));
@@ -82,7 +82,7 @@ impl Timetable {
             for (key, resource) in &after.resources {
                 let is_shared = before.resources.get(key).is_some_and(|old| Arc::ptr_eq(old, resource));
                 if let Some(timer) = resource.timer().filter(|_| !is_shared) {
-                    self.put((tenant, key.as_str().into()), timer);
+                    self.put((tenant, key.as_str().into()), timer, now);
                 }
             }
         }
@@ -149,7 +149,7 @@ impl Timetable {
         })
     }
 
-    fn put(&mut self, key: Key, timer: &Timer) {
+    fn put(&mut self, key: Key, timer: &Timer, now: u64) {
         if self.entries.get(&key).is_some_and(|entry| entry.timer == *timer) {
             return;
         }
@@ -158,7 +158,9 @@ impl Timetable {
         let Ok(calendar) = Calendar::new(timer) else { return };
         let is_covered = timer.revision <= self.resumes_from.revision;
         let through = self.lagged.get(&key.0).unwrap_or(&self.resumes_from.through_unix_ms);
-        let next = calendar.next_after(if is_covered { *through } else { 0 });
+        // That time is by the clock of the operator's machine, which may be fast.
+        let before_restore = timer.restored_unix_ms.map_or(0, |it| it.min(now).saturating_sub(CATCH_UP_MS));
+        let next = calendar.next_after(before_restore.max(if is_covered { *through } else { 0 }));
         self.waiting.extend(next.map(|next| (next, key.clone())));
         self.entries.insert(key, Entry { timer: timer.clone(), calendar, next });
     }
@@ -188,7 +190,7 @@ mod tests {
             timing: Timing { expression: "rate(1 minute)".into(), ..Timing::default() },
             since_unix_ms: START + since_minute * MINUTE,
             revision: catalog.revision,
-            earlier_tick_unix_ms: None,
+            ..Timer::default()
         };
         let function = Destination { function: name.into(), qualifier: None };
         let target = TickTarget { function, input: None, max_age_s: None, retries: None };
@@ -205,7 +207,7 @@ mod tests {
         minute: u64,
     ) -> Timetable {
         let mut timetable = Timetable::new(checkpoint, START + minute * MINUTE);
-        timetable.follow(catalog.clone(), |_| true);
+        timetable.follow(catalog.clone(), START + minute * MINUTE, |_| true);
         timetable
     }
 
@@ -284,16 +286,34 @@ mod tests {
     }
 
     #[test]
+    fn a_restore_makes_up_for_the_last_hour_however_long_its_cluster_has_been_up() {
+        let (mut restored, now) = (Catalog::clone(&with_rule(&Catalog::default(), "a", 0)), 10_000);
+        for resource in Arc::make_mut(restored.accounts.get_mut(&TenantId(0)).unwrap()).resources.values_mut()
+        {
+            let stored = model::Resource::clone(resource).restored_at(START + now * MINUTE);
+            *resource = stored.stored_at(restored.revision).into();
+        }
+        let restored = Arc::new(restored);
+        let mut waiting = resume(&Arc::default(), None, 5000);
+        waiting.follow(restored.clone(), START + now * MINUTE, |_| true);
+        let first = (Timetable::first_checkpoint(START + 5000 * MINUTE), LaggingTenants::new());
+
+        for mut timetable in [waiting, resume(&restored, Some(first), now)] {
+            assert_eq!(minutes(&run(&mut timetable, now), "a"), Vec::from_iter(now - 59..=now));
+        }
+    }
+
+    #[test]
     fn a_timer_that_is_replaced_or_deleted_leaves_no_tick_behind() {
         let old = with_rule(&Catalog::default(), "a", 0);
         let mut timetable = resume(&old, None, 0);
         let under_way = timetable.take_due(START).remove(0);
 
-        timetable.follow(with_rule(&old, "a", 3), |_| true);
+        timetable.follow(with_rule(&old, "a", 3), START, |_| true);
         timetable.finish(under_way);
         assert_eq!(minutes(&run(&mut timetable, 4), "a"), [3, 4]);
 
-        timetable.follow(Arc::default(), |_| true);
+        timetable.follow(Arc::default(), START, |_| true);
         assert!(run(&mut timetable, 9).is_empty() && timetable.is_empty());
     }
 }

@@ -7,16 +7,18 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::Shared;
 use lease::Time;
+use lease::tuning::EXPIRED_PAYLOAD_LIFE;
 use protocol::{Reply, Ticket};
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use wire::Sender;
 
 use crate::now;
 
 /// A run gives up its slot if its caller is silent for this long in the middle of the payload.
 const MAX_SILENCE: Duration = Duration::from_secs(3);
+const MAX_TRANSFER_TIME: Duration = Duration::from_secs(3600);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Those of one link. Dropping it ends the waits for them.
@@ -62,6 +64,13 @@ impl FollowingPayloads {
 }
 
 impl FollowingPayload {
+    /// For an event that was too late to begin. Its payload may still be arriving, for longer than any one lease lasts.
+    pub async fn keep_for_next_lease(self: Rc<Self>) {
+        if self.receive(now() + MAX_TRANSFER_TIME).await.is_some() {
+            sleep(EXPIRED_PAYLOAD_LIFE).await;
+        }
+    }
+
     /// `None` if it is not whole by the deadline, or if its link closes or falls silent.
     pub async fn receive(&self, deadline: Time) -> Option<Bytes> {
         loop {

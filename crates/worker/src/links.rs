@@ -8,7 +8,6 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::FutureExt;
 use lease::time::{PLACEMENT_LINK_SILENCE, WORKER_LINK_SILENCE};
-use lease::tuning::EXPIRED_PAYLOAD_LIFE;
 use model::{NodeConfig, PlacementId, Role};
 use protocol::{FromWorker, Refusal, Reply, Run, Ticket, ToWorker, WorkerRequest};
 use rustc_hash::FxHashMap;
@@ -137,9 +136,7 @@ async fn serve_caller<B: Backend>(worker: Rc<Worker<B>>, stream: Stream) {
                 outlets.borrow_mut().remove(&ticket);
             }
             match following.filter(|_| matches!(reply, Reply::Refused(_, Refusal::Expired))) {
-                Some(payload) => {
-                    drop(spawn_local(sleep(EXPIRED_PAYLOAD_LIFE).map(|()| drop((payload, event)))))
-                }
+                Some(payload) => drop(spawn_local(payload.keep_for_next_lease().map(|()| drop(event)))),
                 None => drop(event),
             }
             let _result = match &reply {

@@ -273,7 +273,7 @@ pub async fn restore(
             (count, bytes) = (0, 0);
         }
         (count, bytes) = (count + 1, bytes + sealed.len());
-        restore.next.put_record(key, without_bytecode(key, old_seal.open(key, sealed)?)?);
+        restore.next.put_record(key, as_restored(key, old_seal.open(key, sealed)?)?);
     }
     restore.write().await?;
     // From now on the marks keep a control node from entering a revoked key from its `operator.json`. One that runs
@@ -346,7 +346,7 @@ fn is_revoked(records: &Records, id: &str) -> bool {
     records.contains_key(&Key::Entered(id).to_string()) && !records.contains_key(&Key::Access(id).to_string())
 }
 
-fn without_bytecode(key: &str, json: Vec<u8>) -> Result<Vec<u8>> {
+fn as_restored(key: &str, json: Vec<u8>) -> Result<Vec<u8>> {
     Ok(match Key::mirrored(key) {
         Some(Key::Function(..)) => {
             let mut function: Function = layout::decode(&json)?;
@@ -361,6 +361,10 @@ fn without_bytecode(key: &str, json: Vec<u8>) -> Result<Vec<u8>> {
             group.values_mut().for_each(|version| Arc::make_mut(version).compiled.clear());
             serde_json::to_vec(&group)?
         }
+        Some(Key::Resource(..)) => match layout::decode::<Resource>(&json)? {
+            resource if resource.timer().is_some() => serde_json::to_vec(&resource.restored_at(unix_ms()))?,
+            _ => json,
+        },
         _ => json,
     })
 }

@@ -35,6 +35,10 @@ const TOPIC_ENDS_TIMEOUT: Duration = Duration::from_secs(8);
 const TOPIC_ENDS_RETRIES: usize = 12;
 const TOPIC_ENDS_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const TOPIC_ENDS_FROM: ProtocolVersion = ProtocolVersion(11);
+const DEFAULT_WINDOW_FROM: ProtocolVersion = ProtocolVersion(11);
+/// Longer than a poller's request for messages lasts.
+const STOP_TIMEOUT: Duration = Duration::from_secs(5);
+const STOP_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const REPORT_FAILURES: &str = "ReportBatchItemFailures";
 
 pub fn routes() -> Routes {
@@ -166,6 +170,7 @@ impl Creation {
             start,
             ends_at_creation: None,
             end_checksums: BTreeMap::new(),
+            id_at_creation: None,
         }))
     }
 }
@@ -202,6 +207,7 @@ impl Settings {
             in_range("batchSize", self.batch_size.unwrap_or(mapping.batch_size), 1..=10_000)?;
         let window_s = self.maximum_batching_window_in_seconds.unwrap_or(mapping.window_s);
         mapping.window_s = in_range("maximumBatchingWindowInSeconds", window_s, 0..=300)?;
+        mapping.has_default_window &= self.maximum_batching_window_in_seconds.is_none();
         if let Some(criteria) = &self.filter_criteria {
             let patterns =
                 criteria.filters.iter().flatten().map(|it| no_longer_than("pattern", &it.pattern, 4096));
@@ -275,6 +281,8 @@ async fn create(caller: Caller, Body(request): Body<Creation>) -> Result<(Status
     let mut mapping = Mapping {
         function: super::function_of(&caller, name)?,
         batch_size: if matches!(source, MappingSource::Sqs(_)) { 10 } else { 100 },
+        has_default_window: matches!(source, MappingSource::Kafka(_))
+            && wire::cluster_version() >= DEFAULT_WINDOW_FROM,
         source,
         access: BTreeMap::new(),
         is_enabled: true,
@@ -342,9 +350,26 @@ async fn update(
         let mut mapping = find(account, &uuid)?.clone();
         settings.apply(&caller, &mut mapping)?;
         put(&caller, account, &uuid, &mapping)?;
-        Ok((StatusCode::ACCEPTED, Json(describe(&caller, &uuid, &mapping, None))))
+        Ok(mapping)
     };
-    caller.edit(edit).await
+    let mapping = caller.edit(edit).await?;
+    let is_polling = !mapping.is_enabled && !until_stopped(&caller, &uuid, &mapping).await;
+    let status = is_polling.then(|| TriggerStatus { is_polling, ..TriggerStatus::default() });
+    Ok((StatusCode::ACCEPTED, Json(describe(&caller, &uuid, &mapping, status))))
+}
+
+/// A queue counts a receive even of a message that is given back, so none that is sent after the call may be taken.
+/// False if no dispatcher has said in time that none will be.
+async fn until_stopped(caller: &Caller, uuid: &str, mapping: &Mapping) -> bool {
+    let wait = async {
+        while matches!(mapping.source, MappingSource::Sqs(_))
+            && let statuses = statuses(caller, vec![[Mapping::PREFIX, uuid].concat()]).await
+            && statuses.is_none_or(|all| all.iter().any(|it| it.is_polling))
+        {
+            sleep(STOP_CHECK_INTERVAL).await;
+        }
+    };
+    timeout(STOP_TIMEOUT, wait).await.is_ok()
 }
 
 /// A mapping can always be switched off, even if its function or its secrets have gone.
@@ -393,12 +418,15 @@ async fn read(caller: Caller, Path(uuid): Path<String>) -> Result<Json<Value>> {
 
 async fn delete(caller: Caller, Path(uuid): Path<String>) -> Result<(StatusCode, Json<Value>)> {
     let edit = |account: &mut Account| {
-        let mut answer = describe(&caller, &uuid, find(account, &uuid)?, None);
-        answer["State"] = "Deleting".into();
+        let mapping = find(account, &uuid)?.clone();
         account.remove_resource::<Mapping>(&uuid);
-        Ok((StatusCode::ACCEPTED, Json(answer)))
+        Ok(mapping)
     };
-    caller.edit(edit).await
+    let mapping = caller.edit(edit).await?;
+    until_stopped(&caller, &uuid, &mapping).await;
+    let mut answer = describe(&caller, &uuid, &mapping, None);
+    answer["State"] = "Deleting".into();
+    Ok((StatusCode::ACCEPTED, Json(answer)))
 }
 
 #[derive(Deserialize)]
@@ -485,6 +513,11 @@ fn arn(caller: &Caller, uuid: &str) -> String {
 }
 
 fn describe(caller: &Caller, uuid: &str, mapping: &Mapping, status: Option<TriggerStatus>) -> Value {
+    let state = match &status {
+        _ if mapping.is_enabled => "Enabled",
+        Some(status) if status.is_polling && matches!(mapping.source, MappingSource::Sqs(_)) => "Disabling",
+        _ => "Disabled",
+    };
     let result = status.map(|status| match status.last_error {
         Some((_, error)) if status.is_failing => format!("PROBLEM: {error}"),
         _ if status.last_run_unix_ms.is_some() => "OK".into(),
@@ -505,7 +538,7 @@ fn describe(caller: &Caller, uuid: &str, mapping: &Mapping, status: Option<Trigg
         "SourceAccessConfigurations": (!access.is_empty()).then_some(access),
         "LastModified": seconds(mapping.modified_unix_ms),
         "LastProcessingResult": result,
-        "State": if mapping.is_enabled { "Enabled" } else { "Disabled" },
+        "State": state,
         "StateTransitionReason": "USER_INITIATED",
     });
     match &mapping.source {

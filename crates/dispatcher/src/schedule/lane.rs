@@ -1,4 +1,4 @@
-//! One function's waiting events, and how many of them to have running.
+//! One alias's or version's waiting events, and how many of them to have running.
 //!
 //! The function's limit is shared with invokes that we can't see, so a lane feels for it. A refusal
 //! closes its window to what is running. After a pause the window grows again, doubling with time and

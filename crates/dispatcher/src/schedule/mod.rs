@@ -14,7 +14,7 @@ use event_log::Slot;
 use event_source::{RunPermit, SharedRuns, SourceKind, TenantRuns};
 use fairness::{FairShare, TokenBucket};
 use lane::Lane;
-use model::TenantId;
+use model::{Qualifier, TenantId};
 
 /// The memory of one shard's running events. The guarantee is one large event, or about a hundred small ones.
 const RUNNING_BYTES: FairShare = FairShare { capacity: 512 << 20, guaranteed: 1 << 20 };
@@ -43,10 +43,13 @@ pub enum Room {
     Suspended,
 }
 
-/// A function's destination records have a lane of their own. Its other events may be waiting for the room that they make.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+/// While a lane is throttled, only its first event's age is looked at. So those that may have another maximum age are kept apart.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct LaneId {
     pub function: Rc<str>,
+    pub qualifier: Option<Qualifier>,
+    pub has_retries: bool,
+    /// The function's other events may be waiting for the room that its destination records make.
     pub has_records: bool,
 }
 
@@ -72,6 +75,8 @@ pub enum End {
 
 struct Tenant {
     lanes: HashMap<LaneId, Lane>,
+    /// By function, over all of its lanes.
+    running: HashMap<Rc<str>, u32>,
     /// Each lane with a waiting event is in one of these two. The alarm opens the blocked ones again.
     open: VecDeque<LaneId>,
     blocked: VecDeque<LaneId>,
@@ -149,6 +154,10 @@ impl Schedule {
         let lane = tenant.lanes.get_mut(&turn.lane).expect("a lane stays while it has a run");
         self.running_bytes -= turn.bytes;
         tenant.running_bytes -= turn.bytes;
+        match tenant.running.get_mut(&turn.lane.function) {
+            Some(count @ 2..) => *count -= 1,
+            _ => _ = tenant.running.remove(&turn.lane.function),
+        }
         lane.ended((turn.slot, turn.bytes), end, now);
         if end != End::Done && lane.waiting.len() == 1 {
             tenant.blocked.push_back(turn.lane);
@@ -193,6 +202,7 @@ impl Tenant {
     fn new(pace: TokenBucket, shared_runs: Arc<TenantRuns>) -> Self {
         Self {
             lanes: HashMap::new(),
+            running: HashMap::new(),
             open: VecDeque::new(),
             blocked: VecDeque::new(),
             has_turn: false,
@@ -212,12 +222,11 @@ impl Tenant {
     ) -> (Option<Turn>, Option<Instant>) {
         let mut alarm = None;
         while let Some(lane_id) = self.open.pop_front() {
-            let other = LaneId { has_records: !lane_id.has_records, ..lane_id.clone() };
-            let running_in_other = self.lanes.get(&other).map_or(0, |lane| lane.running);
+            let running = self.running.get(&lane_id.function).copied().unwrap_or(0);
             let lane = self.lanes.get_mut(&lane_id).expect("a lane stays while it has events");
             // Even with no room at all one event tries, so that its age is looked at.
             let (permit, full) = match room(id, &lane_id.function) {
-                Room::Reserved(limit) => (None, lane.running + running_in_other >= limit.max(1)),
+                Room::Reserved(limit) => (None, running >= limit.max(1)),
                 Room::Shared(limit) => {
                     let permit = self.shared_runs.try_start(SourceKind::Log, limit, now);
                     permit.map_or((None, true), |permit| (Some(permit), false))
@@ -231,6 +240,7 @@ impl Tenant {
             }
             let (slot, bytes) = lane.waiting.pop_front().expect("an open lane has events");
             lane.running += 1;
+            self.running.insert(lane_id.function.clone(), running + 1);
             self.running_bytes += bytes;
             if !lane.waiting.is_empty() {
                 self.open.push_back(lane_id.clone());

@@ -16,7 +16,7 @@ impl Day {
     }
 
     fn queue(&mut self, tenant: TenantId, function: &str, events: usize, weight: u64) {
-        let lane = LaneId { function: function.into(), has_records: false };
+        let lane = LaneId { function: function.into(), ..LaneId::default() };
         (0..events).for_each(|_| self.schedule.push(tenant, lane.clone(), Slot::default(), weight, self.now));
     }
 
@@ -38,6 +38,26 @@ impl Day {
         }
         starts
     }
+}
+
+#[test]
+fn with_no_room_each_alias_has_an_events_age_looked_at_in_turn() {
+    let mut day = Day::with(Room::Reserved(0));
+    for alias in ["live", "test"] {
+        let lane = LaneId { qualifier: Some(Qualifier::Alias(alias.into())), ..LaneId::default() };
+        (0..2).for_each(|_| day.schedule.push(TOLLGATE, lane.clone(), Slot::default(), 0, day.now));
+    }
+
+    let mut try_one = || {
+        day.now += Duration::from_secs(1);
+        let turn = day.next().unwrap();
+        assert!(day.next().is_none());
+        let lane = turn.lane.clone();
+        day.schedule.ended(turn, End::Throttled, day.now);
+        lane
+    };
+
+    assert_ne!(try_one(), try_one());
 }
 
 #[test]

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use uuid::Uuid;
 
 use super::codec::Reader;
 use super::fingerprint::Fingerprint;
@@ -74,6 +75,25 @@ pub fn partitions(answer: &mut Reader) -> Result<Metadata> {
         Ok((index, brokers.get(&leader).map(|address| Leader { address: address.clone(), epoch })))
     })?;
     Ok(Metadata { brokers: brokers.into_values().collect(), leaders: leaders.into_iter().collect() })
+}
+
+/// The key of each call that the broker has, with its lowest and highest version.
+pub fn versions(answer: &mut Reader) -> Result<Vec<(i16, i16, i16)>> {
+    answer.error_code()?;
+    answer.list(|it| Ok((it.i16()?, it.i16()?, it.i16()?)))
+}
+
+pub fn topic_id(answer: &mut Reader) -> Result<Option<Uuid>> {
+    let ((), _throttle) = (answer.skip_tagged_fields()?, answer.i32()?);
+    for _broker in 0..answer.compact_length()? {
+        let (_node, _host, _port, _rack) =
+            (answer.i32()?, answer.compact_bytes()?, answer.i32()?, answer.compact_bytes()?);
+        answer.skip_tagged_fields()?;
+    }
+    let (_cluster, _controller, _topics) = (answer.compact_bytes()?, answer.i32()?, answer.compact_length()?);
+    let ((), _name) = (answer.error_code()?, answer.compact_bytes()?);
+    let id = Uuid::from_u64_pair(answer.i64()? as u64, answer.i64()? as u64);
+    Ok(Some(id).filter(|id| !id.is_nil()))
 }
 
 pub fn coordinator(answer: &mut Reader) -> Result<Address> {

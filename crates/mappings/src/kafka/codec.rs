@@ -36,6 +36,16 @@ impl Writer {
         self.i16(text.len() as i16).raw(text.as_bytes())
     }
 
+    /// As the later versions of calls have it.
+    pub fn compact_text(mut self, text: &str) -> Self {
+        let mut length = text.len() + 1;
+        while length >= 0x80 {
+            self.0.put_u8(length as u8 | 0x80);
+            length >>= 7;
+        }
+        self.i8(length as i8).raw(text.as_bytes())
+    }
+
     pub fn bytes(self, bytes: &[u8]) -> Self {
         self.i32(bytes.len() as i32).raw(bytes)
     }
@@ -73,12 +83,18 @@ impl<'a> Reader<'a> {
     /// Zigzag-encoded, as in Protocol Buffers.
     #[inline]
     pub fn varint(&mut self) -> Result<i64> {
+        let bits = self.unsigned_varint()?;
+        Ok((bits >> 1) as i64 ^ -((bits & 1) as i64))
+    }
+
+    #[inline]
+    fn unsigned_varint(&mut self) -> Result<u64> {
         let mut bits = 0_u64;
         for (index, &byte) in self.0.iter().enumerate().take(MAX_VARINT_BYTES) {
             bits |= u64::from(byte & 0x7f) << (7 * index);
             if byte < 0x80 {
                 self.0 = &self.0[index + 1..];
-                return Ok((bits >> 1) as i64 ^ -((bits & 1) as i64));
+                return Ok(bits);
             }
         }
         bail!("a number has no end")
@@ -104,6 +120,24 @@ impl<'a> Reader<'a> {
     pub fn varint_bytes(&mut self) -> Result<Option<&'a [u8]>> {
         let length = self.varint()?;
         self.take(length)
+    }
+
+    /// That of a list or a text, in the later versions of calls. Null is -1.
+    pub fn compact_length(&mut self) -> Result<i64> {
+        Ok(i64::from(u32::try_from(self.unsigned_varint()?)?) - 1)
+    }
+
+    pub fn compact_bytes(&mut self) -> Result<Option<&'a [u8]>> {
+        let length = self.compact_length()?;
+        self.take(length)
+    }
+
+    pub fn skip_tagged_fields(&mut self) -> Result<()> {
+        for _ in 0..self.unsigned_varint()? {
+            let (_tag, length) = (self.unsigned_varint()?, self.unsigned_varint()?);
+            self.take(length.try_into()?)?;
+        }
+        Ok(())
     }
 
     pub fn list<T>(&mut self, mut item: impl FnMut(&mut Self) -> Result<T>) -> Result<Vec<T>> {

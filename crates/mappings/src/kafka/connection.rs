@@ -1,4 +1,4 @@
-//! The calls that a consumer makes of one Kafka broker, each in a version that Kafka 2.4 to 4 has.
+//! The calls that a consumer makes of one Kafka broker, each in a version that Kafka 2.4 to 4 has, unless it says otherwise.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use model::KafkaTopic;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use uuid::Uuid;
 
 use super::answers::{self, Commit, Fetched, Metadata, Position};
 use super::codec::{Reader, Writer};
@@ -22,16 +23,22 @@ pub struct Api(pub &'static str, pub i16, pub i16);
 const FETCH: Api = Api("Fetch", 1, 10);
 const LIST_OFFSETS: Api = Api("ListOffsets", 2, 4);
 const METADATA: Api = Api("Metadata", 3, 7);
+/// From Kafka 2.8.
+const METADATA_WITH_IDS: Api = Api("Metadata", 3, 10);
+const API_VERSIONS: Api = Api("ApiVersions", 18, 0);
 const OFFSET_COMMIT: Api = Api("OffsetCommit", 8, 6);
 const OFFSET_FETCH: Api = Api("OffsetFetch", 9, 5);
 const FIND_COORDINATOR: Api = Api("FindCoordinator", 10, 1);
 const OFFSET_FOR_LEADER_EPOCH: Api = Api("OffsetForLeaderEpoch", 23, 2);
 
 pub const NONE: i32 = -1;
+const READ_UNCOMMITTED: i8 = 0;
 const READ_COMMITTED: i8 = 1;
 /// The timestamps that stand for a partition's ends.
 pub const EARLIEST: i64 = -2;
 pub const LATEST: i64 = -1;
+/// Unlike that, it does not stop before a transaction that is open.
+pub const WRITTEN: i64 = i64::MIN;
 
 /// A broker refuses a call about this unless it leads the partition in that very epoch.
 #[derive(Clone, Copy)]
@@ -129,6 +136,19 @@ impl Connection {
         self.call(METADATA, Writer::default().i32(1).text(topic).i8(0), answers::partitions).await
     }
 
+    /// `None` if the broker has none to give.
+    pub async fn topic_id(&mut self, topic: &str) -> Result<Option<Uuid>> {
+        let versions = self.call(API_VERSIONS, Writer::default(), answers::versions).await?;
+        let Api(_, key, version) = METADATA_WITH_IDS;
+        if !versions.iter().any(|&(it, lowest, highest)| it == key && (lowest..=highest).contains(&version)) {
+            return Ok(None);
+        }
+        let (no_tags, one_topic, no_options) = (0, 2, [0; 3]);
+        let request = Writer::default().i8(no_tags).i8(one_topic).raw(Uuid::nil().as_bytes());
+        let request = request.compact_text(topic).i8(no_tags).raw(&no_options).i8(no_tags);
+        self.call(METADATA_WITH_IDS, request, answers::topic_id).await
+    }
+
     pub async fn coordinator(&mut self, group: &str) -> Result<Address> {
         self.call(FIND_COORDINATOR, Writer::default().text(group).i8(0), answers::coordinator).await
     }
@@ -152,14 +172,16 @@ impl Connection {
         self.call(OFFSET_COMMIT, request, answers::commit).await
     }
 
-    /// That of the first record at or after the time, in those of the partitions that have one.
+    /// That of the first record at or after the time, committed or not, in those of the partitions that have one.
     pub async fn offsets_at(
         &mut self,
         partitions: &[Partition<'_>],
         unix_ms: i64,
     ) -> Result<Vec<(i32, i64)>> {
         let topic = partitions.first().map_or("", |it| it.topic);
-        let request = Writer::default().i32(NONE).i8(READ_COMMITTED);
+        let isolation = if unix_ms == LATEST { READ_COMMITTED } else { READ_UNCOMMITTED };
+        let unix_ms = if unix_ms == WRITTEN { LATEST } else { unix_ms };
+        let request = Writer::default().i32(NONE).i8(isolation);
         let request = request
             .topic(topic, partitions, |request, it| request.i32(it.index).i32(it.leader_epoch).i64(unix_ms));
         self.call(LIST_OFFSETS, request, answers::offsets).await

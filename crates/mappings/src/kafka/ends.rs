@@ -17,14 +17,15 @@ use crate::tuning::{KAFKA_FINGERPRINTS_AT_ONCE, KAFKA_FINGERPRINTS_TIMEOUT};
 /// A topic that does not exist yet has none.
 pub async fn find(poller: Rc<Poller>, spec: KafkaTopic) -> Result<TopicEnds> {
     let (cluster, deadline) = (&Cluster::new(poller, &spec), Instant::now() + KAFKA_FINGERPRINTS_TIMEOUT);
-    let partitions = async |broker: &mut Connection| match cluster.metadata(broker).await {
-        Err(error) if error.downcast_ref() == Some(&Refusal::UNKNOWN_TOPIC) => Ok(Vec::new()),
-        metadata => partitions_of(&metadata?),
+    let topic = async |broker: &mut Connection| match cluster.metadata(broker).await {
+        Err(error) if error.downcast_ref() == Some(&Refusal::UNKNOWN_TOPIC) => Ok((Vec::new(), None)),
+        metadata => Ok((partitions_of(&metadata?)?, broker.topic_id(&spec.name).await?)),
     };
-    let offsets = cluster.offsets_at(&cluster.ask_any(partitions).await?, LATEST).await?;
+    let (partitions, topic_id) = cluster.ask_any(topic).await?;
+    let offsets = cluster.offsets_at(&partitions, LATEST).await?;
     let describe = |(index, offset)| async move {
         let checksum = timeout_at(deadline, checksum_before(cluster, index, offset)).await;
-        (index, PartitionEnd { offset, checksum: checksum.ok().and_then(Result::ok) })
+        (index, PartitionEnd { offset, checksum: checksum.ok().and_then(Result::ok), topic_id })
     };
     Ok(stream::iter(offsets).map(describe).buffer_unordered(KAFKA_FINGERPRINTS_AT_ONCE).collect().await)
 }
@@ -49,13 +50,15 @@ pub async fn start(
         return Ok(0);
     }
     let found = Fingerprint::at(leader, partition, end.offset - 1).await?;
-    let from = match (found.zip(end.checksum), spec.start) {
-        (Some((found, stored)), _) if found.checksum == stored => return Ok(end.offset),
+    let has_same_record = found.zip(end.checksum).map(|(found, stored)| found.checksum == stored);
+    let has_same_id =
+        leader.topic_id(&spec.name).await?.zip(end.topic_id).map(|(found, stored)| found == stored);
+    let from = match (has_same_id, has_same_record, spec.start) {
+        (Some(false), ..) | (_, Some(false), _) => EARLIEST,
+        (_, None, _) if is_before(leader, partition, end.offset).await? => EARLIEST,
         // With nothing to compare, only timestamps can show that records before the end are new.
-        (None, StartingPosition::Latest(unix_ms)) if !is_before(leader, partition, end.offset).await? => {
-            unix_ms as i64
-        }
-        _ => EARLIEST,
+        (None, None, StartingPosition::Latest(unix_ms)) => unix_ms as i64,
+        _ => return Ok(end.offset),
     };
     Ok(leader.offsets_at(&[partition], from).await?.first().map_or(end.offset, |it| it.1.min(end.offset)))
 }

@@ -7,7 +7,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::json;
 
 use super::records::Record;
-use crate::batch::MAX_RECORDS_BYTES;
+use crate::tuning::KAFKA_MAX_RECORD_BYTES;
 
 /// For one partition.
 pub struct RecordFormat {
@@ -28,7 +28,7 @@ impl RecordFormat {
             || format!("the record at offset {offset} of {} is too large for an invoke", self.name);
         let data = [key, value].into_iter().flatten().map(|it| it.len()).sum::<usize>();
         let bytes = data + headers.iter().map(|(name, value)| name.len() + value.len()).sum::<usize>();
-        ensure!(bytes < MAX_RECORDS_BYTES, too_large());
+        ensure!(bytes < KAFKA_MAX_RECORD_BYTES, too_large());
         let kind = if record.is_append_time { "LOG_APPEND_TIME" } else { "CREATE_TIME" };
         let mut json = String::with_capacity(self.start.len() + data * 4 / 3 + 160);
         let mut digits = itoa::Buffer::new();
@@ -49,7 +49,7 @@ impl RecordFormat {
             write!(json, "{}{{{name}:{value}}}", if index == 0 { "" } else { "," })?;
         }
         json.push_str("]}");
-        ensure!(json.len() < MAX_RECORDS_BYTES, too_large());
+        ensure!(json.len() < KAFKA_MAX_RECORD_BYTES, too_large());
         Ok(json)
     }
 }

@@ -107,6 +107,7 @@ pub async fn run(topic: Rc<Topic>, partition: i32, committed: Option<Position>) 
             .deliver(
                 admission,
                 event,
+                &|| poller.is_running(),
                 Batch { lane: &mut lane, count, reports_items: poller.reports_items() },
             )
             .await
@@ -139,9 +140,9 @@ impl Lane {
                 tokio::time::sleep_until(self.throttled_until.into()).await;
                 poller.until_room(&self.pending.held).await;
             } else {
-                let window_s = if self.failed.is_some() { 0 } else { poller.spec().mapping.window_s };
-                let (window, age) =
-                    (Duration::from_secs(window_s.into()), opened.get_or_insert_with(Instant::now).elapsed());
+                let window =
+                    if self.failed.is_some() { Duration::ZERO } else { poller.spec().mapping.window() };
+                let age = opened.get_or_insert_with(Instant::now).elapsed();
                 wait = wait.min(window.saturating_sub(age));
                 // What has already arrived is taken along even with no window.
                 let has_more = self.next < Some(self.end) && age < window + KAFKA_WINDOW_OVERRUN;

@@ -22,7 +22,7 @@ use std::time::Instant;
 use answers::{Commit, Position};
 use anyhow::Result;
 use cluster::{Cluster, Offsets, partitions_of};
-use connection::{Connection, LATEST, NONE};
+use connection::{Connection, LATEST, NONE, WRITTEN};
 use model::{KafkaTopic, StartingPosition};
 use tokio::time::sleep;
 
@@ -97,7 +97,8 @@ impl Topic {
             let is_over = self.is_over();
             coordinator.follow_credentials().await?;
             if self.poller.is_running() {
-                if Instant::now() >= refresh_at {
+                let is_refresh = Instant::now() >= refresh_at;
+                if is_refresh {
                     // Kafka forgets an offset that has not been committed for a week, if its group has no members.
                     self.partitions
                         .borrow_mut()
@@ -107,7 +108,9 @@ impl Topic {
                     self.existing.replace(all.clone());
                     refresh_at = Instant::now() + REFRESH_INTERVAL;
                 }
-                self.start_lanes(&mut coordinator, &all).await?;
+                if is_refresh || !self.is_before_start() {
+                    self.start_lanes(&mut coordinator, &all).await?;
+                }
             }
             // Last, so that partitions are found while commits are refused.
             self.commit(&mut coordinator).await?;
@@ -118,6 +121,11 @@ impl Topic {
             *backoff = Backoff::default();
             sleep(KAFKA_COMMIT_INTERVAL).await;
         }
+    }
+
+    /// Until `AT_TIMESTAMP`'s time has come, earlier records are still being written.
+    fn is_before_start(&self) -> bool {
+        matches!(self.spec.start, StartingPosition::AtTimestamp(unix_ms) if wire::unix_ms() < unix_ms)
     }
 
     fn is_over(&self) -> bool {
@@ -151,13 +159,15 @@ impl Topic {
             self.partitions.borrow_mut().retain(|_, it| it.has_lane);
         }
         let new = all.iter().filter(|index| !self.partitions.borrow().contains_key(index));
-        let new: Vec<_> =
+        let mut new: Vec<_> =
             new.filter_map(|&index| Some((index, self.poller.try_take_lane(index, 1)?))).collect();
         if new.is_empty() {
             return Ok(());
         }
         let offsets = coordinator.committed(&self.spec, all).await?;
-        if self.starts.get().is_none() {
+        if self.is_before_start() {
+            new.retain(|(index, _)| offsets.contains_key(index));
+        } else if self.starts.get().is_none() {
             _ = self.starts.set(self.find_starts(all, &offsets).await?);
         }
         for (index, permit) in new {
@@ -193,13 +203,13 @@ impl Topic {
     /// partition that lacks an offset beside others that have one was added later.
     async fn find_starts(&self, all: &[i32], committed: &BTreeMap<i32, Commit>) -> Result<Offsets> {
         let goes_by_time = committed.is_empty() && self.spec.ends_at_creation.is_none();
-        let unix_ms = match self.spec.start {
-            StartingPosition::Latest(unix_ms) if goes_by_time => unix_ms,
-            StartingPosition::AtTimestamp(unix_ms) => unix_ms,
+        let (unix_ms, end) = match self.spec.start {
+            StartingPosition::Latest(unix_ms) if goes_by_time => (unix_ms, LATEST),
+            StartingPosition::AtTimestamp(unix_ms) => (unix_ms, WRITTEN),
             StartingPosition::Latest(_) | StartingPosition::TrimHorizon => return Ok(Offsets::new()),
         };
         let wanted: Vec<_> = all.iter().copied().filter(|index| !committed.contains_key(index)).collect();
-        let mut starts = self.cluster.offsets_at(&wanted, LATEST).await?;
+        let mut starts = self.cluster.offsets_at(&wanted, end).await?;
         for (index, offset) in self.cluster.offsets_at(&wanted, unix_ms as i64).await? {
             starts.entry(index).and_modify(|end| *end = offset.min(*end));
         }

@@ -117,7 +117,7 @@ impl Lane {
     /// Until the batch is full, or its window has passed since its first message.
     async fn gather(&mut self) -> Result<()> {
         let (poller, mut opened) = (self.queue.poller.clone(), None::<Instant>);
-        let window = || Duration::from_secs(poller.spec().mapping.window_s.into());
+        let window = || poller.spec().mapping.window();
         while self.may_receive() && !self.pending.is_full(&poller.spec().mapping) {
             let left = opened.map(|opened| window().saturating_sub(opened.elapsed()));
             let wait_s =
@@ -162,8 +162,10 @@ impl Lane {
             "AttributeNames": ["All"],
             "MessageAttributeNames": ["All"],
         });
-        let messages =
-            self.client.call::<Received>("ReceiveMessage", &request).await?.messages.unwrap_or_default();
+        queue.poller.receives.update(|count| count + 1);
+        let received = self.client.call::<Received>("ReceiveMessage", &request).await;
+        queue.poller.receives.update(|count| count - 1);
+        let messages = received?.messages.unwrap_or_default();
         let count = messages.len();
         ensure!(count <= wanted, "the queue sent more messages than it was asked for");
         queue.poller.status.succeeded(Part::Read(0));
@@ -221,8 +223,15 @@ impl Lane {
                 break;
             }
             let (event, count) = self.pending.event(&poller.spec().mapping, r#"{"Records":"#, "}");
+            let (is_fifo, hidden_until) = (self.queue.name.is_fifo(), self.hidden_until);
+            let may_start = || !is_fifo || Instant::now() < hidden_until;
             if let Err(error) = poller
-                .deliver(admission, event, Batch { lane: self, count, reports_items: poller.reports_items() })
+                .deliver(
+                    admission,
+                    event,
+                    &may_start,
+                    Batch { lane: self, count, reports_items: poller.reports_items() },
+                )
                 .await
             {
                 poller.status.not_run(0, error);

@@ -97,6 +97,8 @@ async fn open_and_watch(poller: &Rc<Poller>, name: &SqsQueue, orphans: &Rc<Cell<
         transfer_time: Cell::default(),
     });
     queue.refresh(&mut client).await?;
+    // The mapping may have been disabled by a change that this dispatcher has yet to hear of.
+    poller.current_spec().await;
     // Lanes start one another, but a limit may be raised, or an earlier poller's lanes end, while none is receiving.
     let keep_receiving = async {
         loop {
