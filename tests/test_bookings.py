@@ -7,7 +7,7 @@ from contextlib import suppress
 from functools import partial
 
 import pytest
-from harness import Tenant, at_once, eventually, refused
+from harness import Tenant, at_once, eventually, refused, returning, zip_of
 from harness.triggers import at, triggers
 
 TARGET = {
@@ -17,8 +17,8 @@ TARGET = {
 }
 
 
-def registered(tenant):
-    tenant.deploy(Publish=True)
+def registered(tenant, **settings):
+    tenant.deploy(Publish=True, **settings)
     tenant.client.create_alias(FunctionName="sample", Name="live", FunctionVersion="1")
     scaling = tenant.connect("application-autoscaling")
     scaling.register_scalable_target(**TARGET, MinCapacity=0, MaxCapacity=0)
@@ -242,9 +242,35 @@ def test_recurring_bookings_share_seats_only_if_they_take_turns_for_ever(own_clu
         book(shop, "down", "cron(50 * * * ? 2096)", 0)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/booking_ignores_memory.md")
-def test_a_booking_must_fit_the_workers_memory(own_cluster):
+@pytest.fixture
+def small_worker(own_cluster):
     cluster = own_cluster("--workers", 1, "--partitions", 1, "--set", "worker_memory_mb=256")
+    return cluster.new_tenant(1000)
 
-    with refused(400, "ValidationException"):
-        book(registered(cluster.new_tenant(1000)), "open", "at(2097-06-01T09:00:00)", 300)
+
+def is_refused(scaling, sandboxes):
+    try:
+        book(scaling, "open", "at(2097-06-01T09:00:00)", sandboxes)
+    except scaling.exceptions.ValidationException as error:
+        return "has room for" in str(error)
+    return scaling.delete_scheduled_action(**TARGET, ScheduledActionName="open") and False
+
+
+@pytest.mark.parametrize(("runtime", "most"), [("python3.11", 256), ("java21", 10)])
+def test_a_booking_is_refused_if_even_empty_handlers_would_not_fit_the_workers_memory(
+    small_worker, runtime, most
+):
+    scaling = registered(small_worker, runtime=runtime, code=returning(None))
+
+    # The worker tells of its memory with a later heartbeat.
+    eventually(lambda: is_refused(scaling, most + 1))
+    assert not is_refused(scaling, most)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/booking_ignores_memory.md")
+def test_a_booking_must_fit_the_workers_memory_with_what_its_own_code_holds(small_worker):
+    code = zip_of({"index.py": "import os\nheld = os.urandom(50 << 20)\nhandler = lambda *_: len(held)"})
+    scaling = registered(small_worker, code=code, Environment={"Variables": {"LD_PRELOAD": "libm.so.6"}})
+    small_worker.invoke(Qualifier="live")
+
+    assert is_refused(scaling, 100)

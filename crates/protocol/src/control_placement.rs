@@ -195,6 +195,9 @@ pub struct HostStatus {
     /// A new start would have to wait for a permit on its worker.
     pub backlogged: bool,
     pub since_last_lease: Option<Duration>,
+    /// Its worker's [`memory_mb`](crate::Capacity::memory_mb).
+    #[serde(default, with = "model::Since::<11>")]
+    pub memory_mb: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -118,6 +118,9 @@ pub struct Capacity {
     pub is_out_of_memory: bool,
     /// It can reach no store, or its last start failed by its own fault. It is chosen last for new starts.
     pub is_failing: bool,
+    /// All that the worker may give to sandboxes, or 0 if that is not known.
+    #[serde(default, with = "model::Since::<11>")]
+    pub memory_mb: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -189,6 +189,7 @@ impl Scheduler {
             used_memory_percent: 100 - (free * 100 / reading.budget.max(1)).min(100) as u8,
             is_short_of_memory: reading.is_tight() && !reading.is_plenty(free + self.unused_bytes(now)),
             is_out_of_memory: !self.memory.refused.is_empty(),
+            memory_mb: (reading.budget >> 20).try_into().unwrap_or(u32::MAX),
             ..Capacity::default()
         };
         self.memory.max_starts = reading.max_starts;

@@ -1,14 +1,19 @@
-//! Whether what is booked and provisioned fits functions' limits and a partition's seats.
+//! Whether what is booked and provisioned fits functions' limits, and a partition's seats and memory.
 
-use model::{Account, Booking, Catalog};
+use model::{Account, Booking, Catalog, Language, Qualifier};
 
 use super::bookings::{follow_provisioning, limit, provisioned};
 use super::demand::Demand;
 use crate::Control;
 use crate::error::{Error, Result};
 
+/// A little less than the sandbox of an empty handler takes, with the kernel's part. What a function's own code adds is not known
+/// until it has run. See `journal/bugs/booking_ignores_memory.md`.
+const LEAST_SANDBOX_MB: u64 = 1;
+const LEAST_JAVA_SANDBOX_MB: u64 = 24;
+
 /// Whether a booking can have its `present` level from that time on, and then its forecast: within its alias's limit, and within
-/// its partition's seats, beside all that is provisioned or booked for the same times.
+/// its partition's seats and memory, beside all that is provisioned or booked for the same times.
 pub fn check_room(
     control: &Control,
     account: &Account,
@@ -34,6 +39,16 @@ pub fn check_room(
     neighbours(&catalog, account).for_each(|other| in_partition.add(other, None, |_| true));
     in_partition.check_booking(booking, present, capacity(control, &catalog, account)).map_err(|(when, wanted, free)| {
         format!("From {when} {wanted} sandboxes would be booked, but the cluster has room for {free}. Ask the operator to add workers.")
+    })?;
+
+    let version = account
+        .functions
+        .get(&ours.function)
+        .and_then(|it| it.resolve(ours.qualifier.as_ref().unwrap_or(&Qualifier::LATEST), 0));
+    let is_java = version.is_some_and(|it| it.runtime.language() == Language::Java);
+    let Some(memory_mb) = memory_mb(control, &catalog, account).filter(|_| is_java) else { return Ok(()) };
+    Demand::default().check_booking(booking, present, memory_mb / LEAST_JAVA_SANDBOX_MB).map_err(|(when, wanted, free)| {
+        format!("From {when} {wanted} sandboxes would be booked, but the workers' memory has room for at most {free} of Java's. Ask the operator to add workers.")
     })
 }
 
@@ -87,8 +102,14 @@ fn neighbours<'a>(catalog: &'a Catalog, account: &Account) -> impl Iterator<Item
     })
 }
 
-/// The seats of the account's partition that may be provisioned.
+/// How many sandboxes may be provisioned in the account's partition.
 fn capacity(control: &Control, catalog: &Catalog, account: &Account) -> u64 {
     let seats = control.seats.of(catalog.cell(account.tenant.partition).cell.roster.iter().copied());
-    seats * lease::tuning::MAX_PROVISIONED_PERCENT / 100
+    let in_memory = memory_mb(control, catalog, account).map_or(u64::MAX, |mb| mb / LEAST_SANDBOX_MB);
+    in_memory.min(seats * lease::tuning::MAX_PROVISIONED_PERCENT / 100)
+}
+
+fn memory_mb(control: &Control, catalog: &Catalog, account: &Account) -> Option<u64> {
+    let cell = catalog.cell(account.tenant.partition);
+    control.seats.memory_mb_of(cell.cell.roster.iter().copied(), &control.settings)
 }

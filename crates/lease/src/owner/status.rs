@@ -24,6 +24,7 @@ impl Owner {
             running: self.seats.load(index).leased,
             backlogged: !member.capacity.start_wait.is_zero(),
             since_last_lease: member.last_lease.map(|at| now - at),
+            memory_mb: member.capacity.memory_mb,
         };
         let is_ours = |(_, member): &(usize, &Member)| !member.belongs_elsewhere || member.is_on_roster;
         let mut hosts: Vec<_> = self.members.iter().enumerate().filter(is_ours).map(host).collect();
