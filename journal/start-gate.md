@@ -106,7 +106,7 @@ the one that waits would be needed for that majority. It takes a disk that is ro
 
 The argument for logs then holds for votes: a majority that never voted for the winner is the bad disk and the two non-voters, and the last of those by vote stays at the gate.
 The two witnesses may differ, so at most two nodes stay, and five always start. A log with an entry of the current term counts as having voted. Otherwise a member that joined after the election
-would be last by vote in an ordinary restart. `gate/order.rs` tries every election, log and set of waiting nodes, and fails with the order by log alone. No real etcd was stopped in that window.
+would be last by vote in an ordinary restart. `gate/order.rs` tries every election, log and set of waiting nodes, and fails with the order by log alone. `three_of_five_that_have_not_voted_do_not_start_without_one_that_has` does so with real members, one of which is killed with a vote in a term that has no entry.
 
 The first version changed the form in which a gate shows its disk, and let votes break ties among three members. The previous release could not have read it, so a cluster that stopped
 halfway through an upgrade would have stayed at its gates. The vote is now an added field, and three members ignore it.

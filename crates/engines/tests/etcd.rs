@@ -1,6 +1,7 @@
 //! The mirror and the writes, against three real etcd members. `make build` provides the program.
 
 use std::ffi::OsString;
+use std::io::{BufRead, BufReader};
 use std::net::{SocketAddr, TcpListener};
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
@@ -10,6 +11,9 @@ use catalog::layout::Key;
 use catalog::{Change, Etcd, Mirror};
 use engines::gate;
 use etcd_client::{AlarmAction, AlarmType, Certificate, ConnectOptions, Identity, TlsOptions};
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use model::*;
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -38,7 +42,7 @@ async fn a_mirror_holds_what_was_committed_and_a_stale_change_loses() {
 
 #[tokio::test]
 async fn a_new_cluster_starts_after_a_first_start_that_left_no_log() {
-    let (_cluster, etcd, _) = Cluster::start_after(async |members| {
+    let (_cluster, etcd, _) = Cluster::start_after(3, async |members| {
         // Each gets past its gate, and is stopped before etcd starts.
         for member in members {
             let keep_returning = async |other| loop {
@@ -47,7 +51,7 @@ async fn a_new_cluster_starts_after_a_first_start_that_left_no_log() {
             let others = members.iter().filter(|other| other.node.name != member.node.name);
             tokio::select! {
                 _ = pass_gate(member) => {}
-                _ = futures::future::join_all(others.map(keep_returning)) => {}
+                _ = join_all(others.map(keep_returning)) => {}
             }
         }
         let database = members[1].data_dir.join("member/snap/db");
@@ -57,6 +61,38 @@ async fn a_new_cluster_starts_after_a_first_start_that_left_no_log() {
     .await;
 
     new_tenant(&etcd, 1).await;
+}
+
+/// etcd-0 may lead a term in which it has written nothing, by the votes of etcd-4 and of a disk that has forgotten.
+#[tokio::test]
+async fn three_of_five_that_have_not_voted_do_not_start_without_one_that_has() {
+    let mut configs = Vec::new();
+    let (mut cluster, etcd, _) = Cluster::start_after(5, async |members| configs = members.to_vec()).await;
+    new_tenant(&etcd, 1).await;
+    let committed = async |member: &NodeConfig| {
+        let page = health::page(member.node.metrics, "metrics", Duration::from_secs(5)).await.ok()?;
+        page.lines().find(|line| line.starts_with("etcd_server_proposals_committed_total")).map(String::from)
+    };
+    while !join_all(configs.iter().map(committed)).await.is_sorted_by(|a, b| a.is_some() && a == b) {}
+    (0..5).for_each(|member| cluster.signal(member, Signal::STOP));
+    cluster.members.iter_mut().for_each(|member| _ = member.kill().and_then(|()| member.wait()));
+    // Without pre-votes, a member that is alone spends its vote on itself.
+    gate::Permit::TrustDisk.grant(&configs[4].data_dir).unwrap();
+    let mut voter = Command::new(PROGRAM);
+    voter.args(pass_gate(&configs[4]).await).args(["--pre-vote=false", "--log-level=info"]);
+    cluster.members[4] = voter.stderr(Stdio::piped()).spawn().unwrap();
+    let mut log = BufReader::new(cluster.members[4].stderr.take().unwrap()).lines();
+    log.by_ref().filter(|line| line.as_ref().unwrap().contains("became candidate")).nth(2).unwrap().unwrap();
+    cluster.members[4].kill().and_then(|()| cluster.members[4].wait()).unwrap();
+
+    let pass =
+        async |member: usize| gate::wait(&configs[member], PROGRAM.as_ref()).await.map(|_| member).unwrap();
+    let gates: FuturesUnordered<_> = (1..5).map(pass).collect();
+    let passed: Vec<_> =
+        gates.take(3).take_until(tokio::time::sleep(Duration::from_secs(60))).collect().await;
+
+    // Only two start if an entry reached the others, but not etcd-4, just as they were stopped.
+    assert!(passed.contains(&4) || passed.len() == 2, "{passed:?}");
 }
 
 #[tokio::test]
@@ -255,7 +291,7 @@ async fn a_compaction_right_after_a_change_leaves_no_doubt_about_it() {
             }
         }
     };
-    let changes = futures::future::join_all((0..10).map(async |lane| {
+    let changes = join_all((0..10).map(async |lane| {
         for id in lane * 30..(lane + 1) * 30 {
             new_tenant(&etcd, id).await;
         }
@@ -279,7 +315,7 @@ async fn time_to_load_a_region_and_to_leave_a_paused_member() {
             etcd.commit(change).await.unwrap().unwrap();
         }
     });
-    futures::future::join_all(fill).await;
+    join_all(fill).await;
     for member in 0..3 {
         let began = Instant::now();
         assert_eq!(Mirror::start(&cluster.config).await.unwrap().catalog().accounts.len(), 30_000 + member);
@@ -359,14 +395,14 @@ struct Cluster {
 
 impl Cluster {
     async fn start() -> (Self, Etcd, Mirror) {
-        Self::start_after(async |_| ()).await
+        Self::start_after(3, async |_| ()).await
     }
 
     /// `before` gets the members once they have their permits.
-    async fn start_after(before: impl AsyncFnOnce(&[NodeConfig])) -> (Self, Etcd, Mirror) {
+    async fn start_after(size: usize, before: impl AsyncFnOnce(&[NodeConfig])) -> (Self, Etcd, Mirror) {
         let folder = tempfile::tempdir().unwrap();
         catalog::create_seal_key(folder.path()).unwrap();
-        let nodes: Vec<_> = (0..3).map(node).collect();
+        let nodes: Vec<_> = (0..size).map(node).collect();
         let authority = wire::Authority::open(folder.path()).unwrap();
         let config = NodeConfig {
             node: nodes[0].clone(),
@@ -390,7 +426,7 @@ impl Cluster {
             command.args(pass_gate(member).await).arg("--unsafe-no-fsync").stderr(Stdio::null());
             command.spawn().expect("target/release/etcd is missing; run `make build`")
         };
-        let members = futures::future::join_all(members.iter().map(start)).await;
+        let members = join_all(members.iter().map(start)).await;
         let cluster = Self { config, members, _folder: folder };
         let mirror = tokio::time::timeout(Duration::from_secs(60), Mirror::start(&cluster.config)).await;
         let etcd = Etcd::connect(&cluster.config).await.unwrap();
