@@ -31,6 +31,9 @@ def test_a_front_end_that_is_cut_off_serves_nothing_that_was_withdrawn(own_clust
     assert [get(cluster, host).status for host in hosts] == [200, 200, 200]
     cut_off()
 
+    cluster.cli("domain", "grant", tenant.name, "new.example")
+    assert [get(cluster, "new.example", path).status for path in ("/", "/hook")] == [503, 503]
+    assert get(cluster, "api.example", "/console/").status == 200
     cluster.cli("domain", "withdraw", tenant.name, hosts[0])
     assert get(cluster, hosts[0]).status == 503
     tenant.client.tag_resource(Resource="sample", Tags={TAG: hosts[2]})

@@ -61,6 +61,10 @@ impl Directory {
         is_owned
     }
 
+    pub fn reaches_etcd(&self) -> bool {
+        self.mirror.reaches_etcd()
+    }
+
     /// Has every change to the tenant's account that was acknowledged before this call, by the word of its owner or of etcd.
     pub async fn current_for(&self, tenant: TenantId, links: &Links) -> Option<Rc<Catalog>> {
         let current = self.mirror.current_for(tenant, |home| links.account_revision(home, tenant));

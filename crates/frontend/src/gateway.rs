@@ -161,22 +161,22 @@ impl Gateway {
         let head_bytes = OVERHEAD_BYTES
             + (target_bytes + header_bytes(&request.headers)).saturating_sub(USUAL_HEADER_BYTES);
         let request = NormalizedRequest::new(request);
-        let routed =
+        let mut routed =
             request.as_ref().map(|request| (Route::among_domains(request, &self.directory), request));
-        let stand_in: StandIn = match routed {
-            Ok((Route::Url(_), _)) => |_| url::failure::Failure::NoMemory.response(),
-            Ok((Route::Invoke { .. }, _)) => invoke::result_dropped,
-            Ok((Route::StreamedInvoke { .. }, _)) => event_stream::result_dropped,
-            Ok((Route::Manage { .. }, it)) if !route::only_reads(it) => answer_to_change_dropped,
-            _ => |_| over_budget().response(),
-        };
         let (stalls, waiting_since) = (&*self.stalls, connection.waiting_since(&self.stalls));
         let mut upload = Upload { incoming, connection, memory, head_bytes, stalls, waiting_since };
         if let Err(error) = upload.hold(0) {
-            return (Received::Answered(error::refuse(error)), stand_in);
+            return (Received::Answered(error::refuse(error)), stand_in_for(routed.ok()));
         }
-        let received = match (connection.begin_request().await, routed) {
-            (Err(overloaded), _) => Err(overloaded),
+        let mut begun = connection.begin_request().await;
+        if let (Ok(()), Ok((route, request))) = (&begun, &mut routed)
+            && route.may_be_for_new_domain(request)
+        {
+            begun = Box::pin(route.confirm(request, &self.directory)).await.map(|sure| *route = sure);
+        }
+        let stand_in = stand_in_for(routed.ok());
+        let received = match (begun, routed) {
+            (Err(refusal), _) => Err(refusal),
             (Ok(()), Ok((route, request))) => self.follow(route, request, request_id, &mut upload).await,
             (Ok(()), Err(rejection)) => Err(ApiError::bad_signature(rejection)),
         };
@@ -337,6 +337,16 @@ pub enum Received {
 
 /// What to send in place of an answer that there is no memory for.
 type StandIn = fn(Response<Bytes>) -> Response<Bytes>;
+
+fn stand_in_for(routed: Option<(Route, &NormalizedRequest)>) -> StandIn {
+    match routed {
+        Some((Route::Url(_), _)) => |_| url::failure::Failure::NoMemory.response(),
+        Some((Route::Invoke { .. }, _)) => invoke::result_dropped,
+        Some((Route::StreamedInvoke { .. }, _)) => event_stream::result_dropped,
+        Some((Route::Manage { .. }, it)) if !route::only_reads(it) => answer_to_change_dropped,
+        _ => |_| over_budget().response(),
+    }
+}
 
 fn refuse(error: ApiError, request_id: RequestId, connection: &Connection) -> Response<Bytes> {
     tracing::debug!(%request_id, peer = %connection.peer, ?error, "refused a request");

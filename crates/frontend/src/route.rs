@@ -37,6 +37,36 @@ impl<'a> Route<'a> {
         }
     }
 
+    /// Whether it is no call of the API, on a host that could have been granted to a tenant since our catalog.
+    pub(crate) fn may_be_for_new_domain(self, request: &NormalizedRequest) -> bool {
+        let is_call = || {
+            Claim::parse(request, jiff::Timestamp::now()).is_ok()
+                && (service(request).is_some() || Operation::at(request.method(), request.path()).is_some())
+        };
+        matches!(self, Self::Manage { .. } | Self::Console { .. })
+            && model::is_domain(&model::domain_of_host(request.host()))
+            && !is_call()
+    }
+
+    /// Routes such a request again, by a current catalog. A visitor would take a redirect or a 403 as final.
+    pub(crate) async fn confirm(
+        self,
+        request: &'a NormalizedRequest,
+        directory: &Directory,
+    ) -> Result<Self, ApiError> {
+        // The console must load while etcd is down.
+        let is_consoles_file = matches!(self, Self::Console { file: Some(_) });
+        if is_consoles_file && !directory.reaches_etcd()
+            || directory.caught_up().await.is_some()
+            || is_consoles_file
+        {
+            return Ok(Self::among_domains(request, directory));
+        }
+        Err(ApiError::unavailable(
+            "This host may be a tenant's new domain, and can't be looked up just now. The console is at /console/.",
+        ))
+    }
+
     pub fn of(request: &'a NormalizedRequest) -> Self {
         if let Some(address) = Address::of(request) {
             return Self::Url(address);
