@@ -57,6 +57,23 @@ def test_huge_headers_are_refused(cluster, tenant):
     assert client.finish(client.start(padded)).status == 431
 
 
+def test_huge_headers_are_refused_on_a_connection_whose_buffer_has_grown(cluster, tenant):
+    tenant.deploy(code=returning(1))
+    connection = http.client.HTTPSConnection(
+        cluster.endpoints[0].removeprefix("http://"), context=ssl._create_unverified_context()
+    )
+
+    def status(body, **headers):
+        connection.request("POST", INVOKE, body, {**tenant.sign("POST", INVOKE, body).headers, **headers})
+        (response := connection.getresponse()).read()
+        return response.status
+
+    with contextlib.closing(connection):
+        assert {status(b"{}".ljust(size)) for size in [70 << 10] * 3 + [100] * 5} == {200}
+        assert status(b"{}", Pad="x" * (60 << 10)) == 200
+        assert status(b"{}", Pad="x" * (69 << 10)) == 431
+
+
 def test_slow_clients_are_cut_off_but_a_slow_function_is_not(cluster, tenant):
     tenant.deploy(Timeout=60)
     signed = "".join(f"{name}: {value}\r\n" for name, value in tenant.sign("POST", INVOKE).headers.items())

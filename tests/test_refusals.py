@@ -18,13 +18,13 @@ from test_scarce_worker import cgroup_of
 
 @pytest.fixture
 def cluster(own_cluster):
-    """Its front-end has a tenth of a core, so that a tenth of the connections will do."""
+    """Its `slow_down` leaves the front-end a fortieth of a core, so that a small flood overloads it on any machine."""
     cgroup = cgroup_of("self", "cpu") / f"slow-{uuid.uuid4().hex}"
     cluster = own_cluster("--workers", 1, "--frontends", 1, "--set=frontend_threads=1", simulated=True)
     cgroup.mkdir()
     try:
-        (cgroup / "cpu.cfs_period_us").write_text("20000")
-        (cgroup / "cpu.cfs_quota_us").write_text("2000")
+        (cgroup / "cpu.cfs_period_us").write_text("40000")
+        cluster.slow_down = lambda: (cgroup / "cpu.cfs_quota_us").write_text("1000")
         (cgroup / "cgroup.procs").write_text(str(cluster.nodes("frontend")[0]["pid"]))
         yield cluster
     finally:
@@ -68,13 +68,14 @@ def flooding(tenant, endpoint, count):
                 key.fileobj.close()
 
 
-@pytest.mark.xfail(strict=False, reason="journal/bugs/refusals_take_no_turns.md")
+@pytest.mark.xfail(strict=True, reason="journal/bugs/refusals_take_no_turns.md")
 def test_refusing_a_tenant_on_all_the_connections_that_it_may_have_fails_no_neighbour(cluster):
     flooder, neighbour = cluster.new_tenant(1000), cluster.new_tenant()
     for tenant in flooder, neighbour:
         tenant.deploy(Timeout=1)
         eventually(lambda tenant=tenant: tenant.http("POST", INVOKE, {}).status == 200)
 
+    cluster.slow_down()
     with flooding(flooder, cluster.endpoints[0], 1700):
         end = time.monotonic() + 8
         while time.monotonic() < end:
@@ -82,9 +83,8 @@ def test_refusing_a_tenant_on_all_the_connections_that_it_may_have_fails_no_neig
             assert (answer.status, answer.data) == (200, b"{}")
 
 
-@pytest.mark.xfail(strict=False, reason="journal/bugs/shared_connection_shares_its_queue.md")
+@pytest.mark.xfail(strict=True, reason="journal/bugs/shared_connection_shares_its_queue.md")
 def test_a_flood_costs_a_tenant_on_the_same_http2_connection_no_invoke(cluster):
-    """Not strict, since a fast enough core reads the whole flood in time."""
     flooder, neighbour = cluster.new_tenant(1000), cluster.new_tenant()
     for tenant in flooder, neighbour:
         tenant.deploy()
@@ -95,6 +95,7 @@ def test_a_flood_costs_a_tenant_on_the_same_http2_connection_no_invoke(cluster):
         client.start(flood)
     last, client.socket = client.start(neighbour.sign("POST", INVOKE)), connection
 
+    cluster.slow_down()
     connection.sendall(burst)
 
     while not last.ended:

@@ -1,11 +1,13 @@
 """A front-end gives up a call whose control node has gone silent, and not one whose node is stopping."""
 
+import json
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import SAMPLE, etcd, eventually, returning
+from harness import SAMPLE, etcd, eventually, require, returning, run
 from harness.cluster import is_ready
+from harness.netns import without_routes
 from harness.relay import relay
 
 
@@ -25,6 +27,29 @@ def test_changes_under_way_end_soon_when_their_control_node_goes_silent(own_clus
             assert change.result(timeout=25).status in (500, 503)
         finally:
             cluster.signal(control, signal.SIGCONT)
+
+
+def test_a_change_ends_soon_when_only_control_has_lost_its_connection(own_cluster):
+    require("nft")
+    with without_routes():
+        cluster = own_cluster(*etcd.SMALL)
+        try:
+            cluster.cli("node", "stop", "control-1")
+            tenant = cluster.new_tenant()
+            tenant.deploy(Environment={"Variables": {"PAD": "x" * 3000}})
+            nodes = json.loads((cluster.dir / "topology.json").read_text())["nodes"]
+            [port] = [node["address"].split(":")[1] for node in nodes if node["name"] == "control-0"]
+            # Only the answer is so long. The reset goes to its sender alone.
+            rule = f"tcp sport {port} meta length > 3000 reject with tcp reset"
+            chain = f"chain in {{\ntype filter hook input priority 0\n{rule}\n}}"
+            run("nft", "-f", "-", input=f"table ip lose {{\n{chain}\n}}\n")
+
+            began = time.monotonic()
+            answer = tenant.http("PUT", "/2015-03-31/functions/sample/configuration", {"Timeout": 9})
+
+            assert answer.status == 500 and time.monotonic() - began < 14
+        finally:
+            cluster.down()
 
 
 def test_an_orderly_restart_of_a_control_node_fails_no_change(own_cluster):

@@ -26,6 +26,7 @@ use crate::directory::Directory;
 use crate::function_rights::{RightsLookup, Turns};
 use crate::invoke::{self, Invokes, Order, Sender};
 use crate::links::Links;
+use crate::protocols::MAX_HTTP1_HEADER_BYTES;
 use crate::proxy::Proxy;
 use crate::route::{self, Route};
 use crate::steering::{self, Steering};
@@ -160,6 +161,10 @@ impl Gateway {
         let target_bytes = request.uri.path_and_query().map_or(0, |target| target.as_str().len());
         let head_bytes = OVERHEAD_BYTES
             + (target_bytes + header_bytes(&request.headers)).saturating_sub(USUAL_HEADER_BYTES);
+        // hyper checks only a head that is still incomplete, and a used buffer can take a larger one in a single read.
+        let lines = request.headers.iter().map(|(name, value)| name.as_str().len() + value.len());
+        let is_head_too_large =
+            head_bytes > OVERHEAD_BYTES && target_bytes + lines.sum::<usize>() > MAX_HTTP1_HEADER_BYTES;
         let request = NormalizedRequest::new(request);
         let mut routed =
             request.as_ref().map(|request| (Route::among_domains(request, &self.directory), request));
@@ -169,6 +174,14 @@ impl Gateway {
             return (Received::Answered(error::refuse(error)), stand_in_for(routed.ok()));
         }
         let mut begun = connection.begin_request().await;
+        if is_head_too_large {
+            let message = format!("A request's headers may have {MAX_HTTP1_HEADER_BYTES} bytes.");
+            begun = Err(ApiError::new(
+                StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE,
+                "RequestTooLargeException",
+                message,
+            ));
+        }
         if let (Ok(()), Ok((route, request))) = (&begun, &mut routed)
             && route.may_be_for_new_domain(request)
         {

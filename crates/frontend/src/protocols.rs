@@ -22,6 +22,7 @@ use crate::gateway::Gateway;
 use crate::url::FromHandler;
 
 const MAX_HEADER_BYTES: usize = 32 << 10;
+pub const MAX_HTTP1_HEADER_BYTES: usize = 2 * MAX_HEADER_BYTES;
 const HTTP2_LIMITS: http2::Limits = http2::Limits {
     streams: 8192,
     header_bytes: MAX_HEADER_BYTES as u32,
@@ -41,7 +42,7 @@ pub struct Protocols {
 impl Protocols {
     pub fn new(gateway: Rc<Gateway>) -> Self {
         let mut http1 = http1::Builder::new();
-        http1.max_buf_size(2 * MAX_HEADER_BYTES).header_read_timeout(None);
+        http1.max_buf_size(MAX_HTTP1_HEADER_BYTES).header_read_timeout(None);
         Self { gateway, http1, streams: Tasks::default(), abortable_streams: Tasks::default() }
     }
 

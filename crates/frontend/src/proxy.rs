@@ -21,6 +21,7 @@ use model::{
     STILL_WAITING_HEADER, WAITED_HEADER, limits,
 };
 use rustc_hash::FxHashMap;
+use rustix::net::sockopt;
 use sigv4::NormalizedRequest;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{Instant, sleep, timeout};
@@ -40,6 +41,8 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(45);
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const SILENT_INTERVALS_BEFORE_PROBE: u32 = 4;
 const MAX_SILENT_INTERVALS: u32 = 13;
+/// Finds a connection that was lost at the far end only, while its node answers on others. Four of these outlast that silence.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
 const LARGEST_ANSWER_BYTES: usize = limits::ZIP_BYTES as usize;
 
 /// The headers of an answer that apply only to our connection with the control node.
@@ -294,6 +297,8 @@ impl Control {
             idle.borrow_mut().clear();
         }
         let stream = wire::connect(&self.identity, *address).await.with_context(|| *address)?;
+        sockopt::set_tcp_keepidle(stream.socket(), KEEPALIVE_INTERVAL)?;
+        sockopt::set_tcp_keepintvl(stream.socket(), KEEPALIVE_INTERVAL)?;
         let (channel, connection) = handshake(TokioIo::new(stream)).await?;
         tokio::task::spawn_local(connection);
         Ok(channel)
