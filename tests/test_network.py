@@ -234,6 +234,16 @@ def test_a_grant_is_for_one_tenant_and_its_withdrawal_ends_that_tenants_connecti
     assert neighbour("open_connections") == [ALLOWED]
 
 
+def test_a_withdrawal_leaves_a_functions_calls_to_the_platform_alone(cluster):
+    shop = caller_in(cluster, "ordinary")
+    assert {shop("keep_connection", *to) for to in [("127.0.0.1", 902), (ALLOWED, 81)]} == {"connected"}
+
+    cluster.cli("tenant", "withdraw", shop.tenant.name, "10.20.0.0/16")
+
+    eventually(lambda: ALLOWED not in shop("open_connections"))
+    assert shop("open_connections") == ["127.0.0.1"]
+
+
 def test_a_withdrawal_reaches_a_template_that_is_importing(cluster, tenant):
     source = f"""
 import socket

@@ -12,6 +12,9 @@ refuses them. So pollers and image pulls are covered too, and it needs no etcd. 
 **Tried:** The first fix went by the source address alone, left out control nodes, and had init ask about public addresses only if the cluster already had one. So a machine that called from another
 address, or had the first public one, stayed open until the workers were restarted. Telling running inits to begin asking was weighed. But the worker would not know the connections that they had made before, and so could not end them.
 
-**Test:** `tests/test_added_machines.py`. Pollers and pulls have no test of their own.
+**That caused a bug,** which a model testing invokes found. Every certificate also names 127.0.0.1, so the worker's sweep took init's connection to the relay for one to an added machine, and reset functions' calls every 30 s.
+The sweep now leaves the loopback alone.
+
+**Test:** `tests/test_added_machines.py`, and `test_a_withdrawal_leaves_a_functions_calls_to_the_platform_alone`. Pollers and pulls have no test of their own.
 
 **Cost:** Every outbound connection waits for one question to the worker, which [took 0.16 ms](../private-networks.md), and waits while the worker is paused.

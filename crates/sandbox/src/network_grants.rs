@@ -156,7 +156,10 @@ impl NetworkGrants {
         let diag = sock_diag::open()?;
         let (mut connected, mut killed) = (HashSet::new(), HashSet::new());
         for socket in sock_diag::list(&diag, libc::IPPROTO_TCP)? {
-            let Some(peer) = socket.peer() else { continue };
+            // On the loopback, init reaches only this worker's relay and a name server.
+            let Some(peer) = socket.peer().filter(|it| !it.ip().to_canonical().is_loopback()) else {
+                continue;
+            };
             let state = self.lock();
             let Some(client) = state.clients.get(&socket.cgroup_id) else { continue };
             connected.insert(socket.cgroup_id);

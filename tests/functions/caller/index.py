@@ -44,8 +44,8 @@ def resolve(name):
     return socket.gethostbyname(name)
 
 
-def keep_connection(host):
-    kept[host] = socket.create_connection((host, 81))
+def keep_connection(host, port=81):
+    kept[host] = socket.create_connection((host, port))
     return "connected"
 
 
