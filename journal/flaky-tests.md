@@ -255,7 +255,7 @@ Three models that had written none of them read each change. Most were as strict
 | Python's unfinished line; system calls that outlast a freeze | A looser check; no bound on CPU | Tightened |
 | `test_a_tenants_busy_sandboxes_do_not_starve_the_building_of_its_next` | It takes a 503 for an expired lease, and does not check that the worker stalled | Open |
 | The lab's `stale-host` | A missing lease is no error after a change of owner | Open |
-| `test_a_tenant_that_has_used_its_share_of_controls_cpu_waits_alone` | It no longer shows that cheap calls are charged | Open |
+| `test_a_tenant_that_has_used_its_share_of_controls_cpu_waits_alone` | It no longer showed that cheap calls are charged | Its flood is of listings again |
 | Two of Kafka's `LATEST` | A mapping with no stored ends is no longer tested after an upgrade has been finished | Tested on both sides of the finish, also in a group with some offsets. There a partition without one is read from its oldest record, where the old test skipped it: 0.3.0's commits look like any tool's, so it can't be told from a partition that was added |
 | The machine's own kill for memory | Unlike its old script, it does not check that an event runs again | `test_an_event_runs_again_after_the_kernel_has_killed_it_for_another_programs_memory` does |
 | Two of log groups' retention and deletion | They allow 30 and 180 s, not the 5 that they had while expected to fail | Kept |

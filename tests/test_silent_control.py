@@ -2,6 +2,7 @@
 
 import json
 import signal
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -43,6 +44,12 @@ def test_a_change_ends_soon_when_only_control_has_lost_its_connection(own_cluste
             rule = f"tcp sport {port} meta length > 3000 reject with tcp reset"
             chain = f"chain in {{\ntype filter hook input priority 0\n{rule}\n}}"
             run("nft", "-f", "-", input=f"table ip lose {{\n{chain}\n}}\n")
+
+            # Control waits for the owner, and meanwhile acknowledges the request. Or the front-end would send that again.
+            owners = cluster.nodes("placement")
+            for owner in owners:
+                cluster.signal(owner, signal.SIGSTOP)
+            threading.Timer(1, lambda: [cluster.signal(owner, signal.SIGCONT) for owner in owners]).start()
 
             began = time.monotonic()
             answer = tenant.http("PUT", "/2015-03-31/functions/sample/configuration", {"Timeout": 9})

@@ -34,7 +34,18 @@ An invoke that was refused as overdue had also left its connection owing a turn,
 
 The price is that more answers come just after their timeout: 16,000 were late by any amount in the last row, against 11,200.
 
+**Tried: closing the connection with each refusal,** now that tenants' new connections take turns. The front-end had a tenth of a core, the neighbour called for 6 s, and there were two runs of each on a busy machine.
+
+| Connections, for a whole core | Design | The neighbour's failures | Its median, s |
+|---|---|---|---|
+| 10,000 | As it is | 1 of 33 | 0.26, 0.34 |
+| | Closing | 1 of 30 | 0.38, 0.32 |
+| 17,000 | As it is | 5 of 22 | 0.64, 0.72 |
+| | Closing | 5 of 25 | 0.30, 0.42 |
+
+As many failed. The flood connects again at once, so the thread still reads and refuses each request, and now accepts a connection for it too.
+
 **The roofline.** A core serves about 27,000 HTTP/1.1 invokes a second, and 19,000 when its connections have left the cache. A refusal makes the same calls on the client's socket. So 17,500 busy connections with a timeout of 1 s
 need most of a thread for refusals alone. Only fewer connections for each tenant would leave room, and a sale over HTTP/1.1 needs them.
 
-**Test:** `test_refusing_a_tenant_on_all_the_connections_that_it_may_have_fails_no_neighbour`, expected to fail. It showed the bug in four runs of six.
+**Test:** `test_refusing_a_tenant_on_all_the_connections_that_it_may_have_fails_no_neighbour`, expected to fail. Its front-end has a fortieth of a core, since with a tenth it showed the bug in only four runs of six.

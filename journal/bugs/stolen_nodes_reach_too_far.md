@@ -1,18 +1,47 @@
 # A node that is broken into reaches further than its work needs
 
-Open, but for [a worker's false hosts](stolen_worker_presents_false_hosts.md). Nothing was built for the parts that could be fixed.
+Open, but for [a worker's false hosts](stolen_worker_presents_false_hosts.md). Each attempt below ran on a small cluster of one machine.
 
 **Found by:** It was on record in [the security review](../security-review.md).
 
-**A worker can attract any function.** An honest worker with idle seats is given cold starts, with their code and variables. A stolen one that runs the same program, and copies what arrives, sends the same bytes. So no rule of placement can
+## A worker
+
+**It can attract any function.** An honest worker with idle seats is given cold starts, with their code and variables. A stolen one that runs the same program, and copies what arrives, sends the same bytes. So no rule of placement can
 tell them apart. Only proof from the hardware, or workers that are kept for one tenant, would.
 
-**It can speak for any function of a tenant that it has served,** since its proof is for the tenant. A proof for each function would gain only the time that attracting the others takes.
+**It can speak for any function of a tenant that it has served,** since its proof is for the tenant. A tenant's functions share a partition, so a proof for each would gain only the time that attracting the others takes.
 
-**Front-ends and dispatchers hold the seal key, and can write to etcd.** A front-end must check any tenant's signature, and serve any function's secrets, while etcd and control are down, and after a restart.
-So whoever has its disk can sign as any tenant, and change that tenant's functions through the API, whatever etcd allows. Keys that are derived for a day would bound that in time, but then an outage of a day stops every invoke.
-A dispatcher needs less: it could be given only its mappings' secrets, under another key. That, and replacing the seal key, need a new stored format.
+## A front-end or a dispatcher
 
-**Certificates never expire.** No node has the authority's key, so nothing could renew them, and an expiry would stop a cluster that had been left alone. [Replacing the authority](../../docs/upgrades.md#replacing-the-certificate-authority) ends them all.
+**No fix is possible for a front-end's reach over tenants.** It must check any tenant's signature while etcd and control are down, and after a restart. SigV4 is symmetric, so what checks a signature can make one. A derived key is no narrower,
+since `Invoke` and `UpdateFunctionCode` are signed for the same service. So whoever has its disk can replace any tenant's code, and read its secrets, through the API. Keys for one day would bound that in time, but an outage of a day would then stop every invoke.
+
+**Tried: etcd's own roles.** Certificates already name their role, so we enabled etcd's authentication on a running cluster.
+
+| Rights | Result |
+|---|---|
+| Front-ends only read. Dispatchers also write `trigger-notes/` | The cluster served, and a front-end, a dispatcher and a member each restarted. Both roles' writes were denied. But each still read the operator's key, and opened it with its `seal.key` |
+| The same, and dispatchers can't read `key/`, which they never use | That read was denied. The dispatcher never became ready again |
+
+The first takes nothing from an intruder, since the operator's key makes every change through the API, and deletes tenants too. It would add state that etcd's hashes don't cover, and in which damage makes a member refuse everyone. So it was not kept.
+
+The second fails because a mirror reads and watches all keys as one range, which etcd allows whole or not at all. It does so in order that every revision arrives, and a stall can't pass for quiet. A watch with a hole in it sees nothing of a change to a key alone.
+What might work, and was not built, is to move those records beyond the watched range, with a marker inside it. That is a new stored layout, which 0.3.0 can't read. It would keep keys from a dispatcher, which would still have every tenant's secrets for its mappings,
+and could still invoke anything.
+
+## The seal key
+
+It can't be replaced in place. **Tried:** a backup, restored into a new cluster with `--seal-key`. The tenant's key and function worked there, and its record opened with the new seal key and not with the old. So that does replace it, at the cost of
+[the logs and queued events](backup_has_no_logs_or_events.md).
+
+A new key by itself takes nothing back. A stolen node has already read all that the old key opens for it, and [replacing the authority](../../docs/upgrades.md#replacing-the-certificate-authority) keeps it from reading more. What must then be replaced is
+tenants' keys and secrets. Replacing the seal key in place would also mean writing every log and all history again, and was not built.
+
+## Certificates never expire
+
+**Tried:** Every node was given a certificate that expired within a minute. Invokes went on afterwards, over the links that were open. Then a worker was restarted: it never became ready, and invokes got 503. `authority replace` had not finished three minutes later.
+So an expiry shows nothing when it passes, and turns the next ordinary restart into an outage.
+
+**No fix is possible.** If renewal needs the operator, a cluster that is left alone dies like that. If it does not, a node renews with what it has on its disk, and so does whoever has a copy. Only the operator knows that there was a theft, and replacing the authority is how they say so.
 
 **Test:** The last two in `tests/test_known_security_issues.py`, expected to fail.
