@@ -56,10 +56,9 @@ impl<'a> Route<'a> {
     ) -> Result<Self, ApiError> {
         // The console must load while etcd is down.
         let is_consoles_file = matches!(self, Self::Console { file: Some(_) });
-        if is_consoles_file && !directory.reaches_etcd()
-            || directory.caught_up().await.is_some()
-            || is_consoles_file
-        {
+        let waits = !is_consoles_file || directory.reaches_etcd();
+        let is_current = waits && directory.caught_up().await.is_some();
+        if is_current || is_consoles_file {
             return Ok(Self::among_domains(request, directory));
         }
         Err(ApiError::unavailable(
