@@ -165,6 +165,10 @@ def test_a_deploy_key_opens_the_url_of_a_function_with_a_role(tenant, tmp_path):
     url = json.loads(key.cli("deploy", "--json", cwd=project).stdout)["url"]
 
     assert browse("GET", url).status == 200
+    for auth_type in "AWS_IAM", "NONE":
+        tenant.client.update_function_url_config(FunctionName="shop", Qualifier="live", AuthType=auth_type)
+    again = key.cli("deploy", "--json", cwd=project)
+    assert json.loads(again.stdout)["url"] is None and f"{url} stays closed" in again.stderr
 
 
 def test_a_vpc_config_is_refused_since_it_would_protect_nothing(tenant):

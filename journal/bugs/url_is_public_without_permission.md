@@ -9,6 +9,8 @@
 **Fix:** Every request that Lambda would accept now gets Lambda's rule: a URL that it creates with `NONE`, or changes to that, is marked as needing the statement. Two kinds keep the old rule, and no program for Lambda can send either.
 One is from `lanternfish deploy`, of this release or the last, whose file says `url = "public"` and whose key may be unable to add a permission. The other is for a function with no role. URLs that are open stay so.
 
+A model testing invokes then found that `deploy` printed a URL that the API had left closed. It does not open one, since that may be meant, but now says that it is closed.
+
 **Rejected:** Giving each new URL an empty policy. That outlives the URL, and would have closed one that `deploy` later made in its place.
 
 **Test:** `test_the_url_of_a_function_with_a_role_is_closed_until_a_permission_opens_it` and the next two.

@@ -207,7 +207,7 @@ async fn finish(api: &Api, project: &Project, moved: &Alias) -> Result<Option<St
         );
         return Ok(None);
     }
-    address.open(moved, access, project.streaming).await.map(Some)
+    address.open(moved, access, project.streaming).await
 }
 
 /// Makes `$LATEST` what the project says. Each step names the revision that the last one left, so two

@@ -148,6 +148,8 @@ pub struct UrlConfig {
     pub function_url: String,
     #[serde(skip_serializing)]
     pub auth_type: String,
+    #[serde(default, skip_serializing)]
+    pub lacks_permission: bool,
 }
 
 #[derive(Default, Deserialize)]

@@ -8,6 +8,7 @@ use serde_json::json;
 use super::lambda::{Alias, UrlConfig, all_pages, if_found};
 use super::project::{Access, PROJECT_FILE};
 use crate::api::Api;
+use crate::output::note;
 
 const PUBLIC: &str = "NONE";
 const SIGNED: &str = "AWS_IAM";
@@ -32,7 +33,8 @@ impl<'a> Url<'a> {
     }
 
     /// Fails if that would let more in, and the alias is no longer as it was in `moved`.
-    pub async fn open(&self, moved: &Alias, access: Access, is_streamed: bool) -> Result<String> {
+    /// Returns its address, unless it is closed for want of a permission.
+    pub async fn open(&self, moved: &Alias, access: Access, is_streamed: bool) -> Result<Option<String>> {
         let auth_type = if access == Access::Public { PUBLIC } else { SIGNED };
         let mode = if is_streamed { "RESPONSE_STREAM" } else { "BUFFERED" };
         let settings =
@@ -41,7 +43,15 @@ impl<'a> Url<'a> {
             Some(updated) => updated,
             None => self.api.call(Method::POST, &self.path, &settings).await?,
         };
-        Ok(opened.function_url)
+        if opened.lacks_permission {
+            note!(
+                "{} stays closed until `aws lambda add-permission` lets * call lambda:InvokeFunctionUrl on {}.",
+                opened.function_url,
+                opened.function_arn
+            );
+            return Ok(None);
+        }
+        Ok(Some(opened.function_url))
     }
 
     /// Returns whether it was public.

@@ -52,13 +52,14 @@ async fn create(named: Named, Body(request): Body<Request>) -> Created {
     request.apply(&mut url)?;
     let edit = |function: &mut Function| {
         let needs_permission = url.is_public && request.needs_permission(named.version_in(function)?);
+        let url = FunctionUrl { needs_permission, ..url.clone() };
         if position(&named, function).is_ok() {
             return Err(Error::conflict(format!("{} has a URL already", named.arn())));
         }
         request.check_alias(function, &url, true)?;
-        function.urls.push(FunctionUrl { needs_permission, ..url.clone() });
+        function.urls.push(url.clone());
         function.urls.sort_by(|a, b| a.alias.cmp(&b.alias));
-        created(describe_new(&named, &url))
+        created(request.answer(function, &url, describe_new(&named, &url)))
     };
     named.edit(edit).await
 }
@@ -79,7 +80,8 @@ async fn update(named: Named, Body(request): Body<Request>) -> Reply {
         }
         request.check_alias(function, &url, opens)?;
         function.urls[position] = url;
-        Ok(Json(describe(&named, &function.urls[position])))
+        let url = &function.urls[position];
+        Ok(Json(request.answer(function, url, describe(&named, url))))
     };
     named.edit(edit).await
 }
@@ -104,6 +106,14 @@ impl Request {
         self.alias_revision_id.is_none()
             && !iam::is_none(&version.role)
             && wire::cluster_version() >= NEEDS_PERMISSION_FROM
+    }
+
+    /// `deploy` must not call a URL public that lacks its permission.
+    fn answer(&self, function: &Function, url: &FunctionUrl, mut described: Value) -> Value {
+        if self.alias_revision_id.is_some() {
+            described["LacksPermission"] = json!(url.is_public && !function.is_open_to_everyone(url));
+        }
+        described
     }
 
     /// Opening also gives the alias a new revision, which fails the move of a command that has found the URL closed.
