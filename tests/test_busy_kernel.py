@@ -1,9 +1,11 @@
 """The kernel's cgroup lock is the whole machine's, so a library that makes the worker wait stands in for it."""
 
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from harness import Hold, eventually, require, run, zip_of
+from harness.hostile import Function
 
 SHIM = r"""
 #define _GNU_SOURCE
@@ -51,3 +53,18 @@ def test_a_timeout_while_the_lock_is_busy_kills_no_other_sandbox(cluster, lock):
             assert large.invoke(event={"s": 60}).error
 
     assert bystander.result().result
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/kernel_locks_are_shared.md")
+def test_a_frozen_sandbox_serves_an_invoke_while_the_lock_is_busy(cluster, lock):
+    function = Function(cluster.new_tenant(), Timeout=3)
+    function.got("start_daemon", "return")
+    name = Path(f"/proc/{function.pid_with('times')}/cgroup").read_text().split("0::/")[1].strip()
+    events = next(
+        it for root in ("", "unified") if (it := Path("/sys/fs/cgroup", root, name, "cgroup.events")).exists()
+    )
+    eventually(lambda: "frozen 1" in events.read_text())
+
+    lock.touch()
+
+    function.got("nothing")

@@ -6,7 +6,7 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from signal import SIGKILL
+from signal import SIGCONT, SIGKILL, SIGSTOP
 
 import pytest
 from harness import Hold, eventually, returning, skip_unless, systemd, zip_of
@@ -128,6 +128,49 @@ def test_a_start_that_fails_because_its_tenant_has_used_all_of_its_pids_is_a_fun
 
         event = {"attack": "nothing", "arguments": []}
         assert "got" in another.tenant.invoke(another.name, event, Qualifier=another.qualifier).result
+
+
+TAKES_THREADS = """
+import os, threading, time
+
+def wait(hold):
+    os.mknod(file := "/tmp/" + hold)
+    while os.path.exists(file):
+        time.sleep(0.02)
+
+def handler(event, context):
+    threading.stack_size(1 << 16)
+    wait(event["hold"])
+    try:
+        for _ in range(event["threads"]):
+            threading.Thread(target=time.sleep, args=[600], daemon=True).start()
+    finally:
+        wait(event["then"])
+"""
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/two_tenants_take_all_pids.md")
+def test_tenants_that_take_the_last_pids_within_one_round_leave_a_neighbour_some(with_400_pids):
+    """The worker is stopped, so that it surely has no round between them."""
+    cluster, worker = with_400_pids, with_400_pids.node("worker-0")
+    with ThreadPoolExecutor() as pool, Hold() as hogs, Hold() as neighbour, Hold() as done:
+        for hold, threads in (hogs, 240), (hogs, 240), (neighbour, 20):
+            tenant = cluster.new_tenant()
+            tenant.deploy_without_templates(code=zip_of({"index.py": TAKES_THREADS}), Timeout=100)
+            run = pool.submit(
+                tenant.invoke, event=hold.event | {"threads": threads, "then": done.event["hold"]}
+            )
+        eventually(lambda: (hogs.runs, neighbour.runs) == (2, 1))
+        cluster.signal(worker, SIGSTOP)
+        try:
+            for hold, finished in (hogs, 2), (neighbour, 3):
+                hold.release()
+                eventually(lambda finished=finished: done.runs == finished)
+        finally:
+            done.release()
+            cluster.signal(worker, SIGCONT)
+
+    assert run.result().result is None
 
 
 def test_two_tenants_threads_leave_room_for_a_third(with_400_pids):

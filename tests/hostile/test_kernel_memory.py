@@ -50,7 +50,7 @@ def test_a_sandbox_whose_unread_bytes_pin_pages_is_killed(ask):
     assert ask("pin_pages", 12_000).error["errorType"] == "Runtime.OutOfMemory"
 
 
-@pytest.mark.xfail(strict=False, reason="journal/bugs/disguised_pinned_pages_pass_the_limit.md")
+@pytest.mark.xfail(strict=True, reason="journal/bugs/disguised_pinned_pages_pass_the_limit.md")
 def test_a_sandbox_that_pins_pages_with_larger_fragments_is_killed_too(ask):
     assert ask("pin_pages", 9000, 100, 2).error["errorType"] == "Runtime.OutOfMemory"
 
