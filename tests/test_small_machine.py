@@ -269,9 +269,12 @@ def test_if_they_grow_before_the_worker_looks_the_kernel_kills_only_the_hogs_pro
             cluster.signal(worker, SIGCONT)
 
 
+@pytest.mark.xfail(
+    not os.path.exists("/sys/fs/cgroup/cgroup.controllers"),
+    strict=True,
+    reason="journal/bugs/own_error_is_hidden_on_a_full_worker.md",
+)
 def test_a_handlers_own_error_stands_though_it_has_waited_for_memory(small_machine):
-    if not os.path.exists("/sys/fs/cgroup/cgroup.controllers"):
-        pytest.skip("cgroup v1 also refuses memory at a grant, so there the error may be the platform's")
     cluster = small_machine(800)
     shop, worker = tenant_in(cluster), cluster.node("worker-0")
 
@@ -400,6 +403,20 @@ def test_a_large_run_outlives_a_larger_tenants_many_small_ones(small_machine):
             eventually(lambda count=count: hold.runs > count)
 
         assert shop.invoke(event={"mb": 260, "pause": 0.05}).result == "finished"
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/memory_is_overcommitted.md")
+def test_and_those_small_ones_outlive_it(small_machine):
+    cluster = small_machine(800)
+    borrower, shop, runs = tenant_in(cluster), tenant_in(cluster), []
+
+    with ThreadPoolExecutor(12) as pool, Hold() as hold:
+        for count in range(12):
+            runs.append(pool.submit(borrower.invoke, event=hold.event | {"mb": 40}))
+            eventually(lambda count=count: hold.runs > count)
+        shop.invoke(event={"mb": 350, "pause": 0.02})
+
+    assert [run.result().result for run in runs] == ["finished"] * 12
 
 
 def test_a_hog_on_one_worker_takes_nothing_from_another(small_machine):

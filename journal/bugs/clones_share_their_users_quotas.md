@@ -1,6 +1,6 @@
 # One clone can use up its siblings' timers
 
-Open. No fix was built.
+Open.
 
 **Found by:** a model reviewing templates.
 
@@ -9,6 +9,9 @@ Open. No fix was built.
 **Cause:** The kernel counts queued signals and pipes' pages by user, and a family is one user.
 
 **Why it stays:** A clone could have a user of its own only if its template, which runs the tenant's code, had `CAP_SETUID` over a range of users, and could then take a sibling's.
-A higher limit only moves the point at which it is reached, and each queued signal takes the kernel's memory. Only sandboxes of the same version are harmed.
+Only sandboxes of the same version are harmed. Past the user's pages, a sibling's new pipes still work, with a smaller buffer. That limit is a sysctl of the whole machine.
+
+**Tried:** Lifting `RLIMIT_SIGPENDING`, so that each clone is bounded by its own memory. A sibling then got its 100 timers beside a clone with 200,000, where it had got none. But the limit also bounds the queue of signals, which the kernel walks with interrupts off.
+With 200,000 queued, taking one signal lasted 22 to 26 ms, against under 0.1 at 1,024. Any tenant could then stall a core of the machine at will, so it was undone. A limit in between is again one that a clone can use up, since the kernel compares each process's limit with the user's count.
 
 **Test:** `test_a_clones_timers_leave_its_sibling_some`, expected to fail.

@@ -31,6 +31,8 @@ Fixed for `SIGKILL` and `SIGTERM`, with [some exceptions](#the-rest).
 **Fix:** The filter shows init every call that could send `SIGKILL` or `SIGTERM`: the six that send signals, `timer_create` with an event, and in a family `PR_SET_PDEATHSIG`. It refuses those signals as a child's to its parent. Init notes the call and lets it through.
 If the runtime dies of one, init has seen no such call from the sandbox or its template, and the runtime had no limit on CPU time, then init exits with a code that the worker takes for a kill of init. The tenant can't forge that.
 
+**A bug in the fix:** The preloaded library's `timer_create` took glibc's oldest version of it before 2.36, so timers crashed programs in older images. A model testing real projects found it. The test of glibc 2.17 now sets a timer.
+
 **Test:** `test_a_kill_of_the_runtime_alone_by_another_program_is_not_the_functions_error` and `test_a_function_that_kills_its_own_runtime_is_blamed_however_it_does_that`.
 
 **Cost:** Such calls wait for init, so a signal can [interrupt them](signal_interrupts_static_programs.md) in a static program that one of our runtimes starts. The preloaded library repeats them for others. The filter now depends on the function, and so is installed during a start and not before it. That was not measured.

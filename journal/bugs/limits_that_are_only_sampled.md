@@ -1,6 +1,6 @@
 # Some of a sandbox's limits are only sampled
 
-Open. No new fix was built.
+Open.
 
 **Found by:** a model reading the manual, which admits them.
 
@@ -13,3 +13,15 @@ Open. No new fix was built.
 | One tenant can reach the machine's `tcp_mem` | That is one count for all networks, and cgroup v2 has no limit of its own for sockets | None, since it would slow every other test |
 
 The first four stay within the tenant's grant of memory and its share of the CPU.
+
+## Tried
+
+Each was built into the worker, and compared with the same build without it, for a function of 128 MB on Linux 7.3 with cgroup v1.
+
+| Tried | It gained | Why it was undone |
+|---|---|---|
+| The kernel's limit follows what `/tmp` holds, plus 16 MB, at each sample | That limit is then at most 16 MB above `MemorySize` while `/tmp` only grows | With the worker stopped for a second, a function that wrote 300 MB of its 512 was killed with `Runtime.OutOfMemory`, 3 times of 3 against none. It blames an honest function for the platform's stall |
+| `RLIMIT_DATA` at `MemorySize` | Taking 160 MB failed at once, with no sample | It counts address space. Python could not start 20 idle threads, and the limit is for each process |
+| Freezing at each answer, and thawing at each invoke | No sandbox runs on after its answer. The median invoke took 6.2 ms against 5.9 | While the cgroup lock was busy, a warm invoke failed with `OutcomeUnknown`, where none of four had. So any tenant's fork bomb would reach every neighbour's warm invokes |
+
+Nothing was built for `tcp_mem`.

@@ -1,7 +1,8 @@
 # On a worker that has run out of memory, a tenant can still lose runs for another's growth
 
 Open only for a tenant that is above its share: [grants now add up](../memory-grants.md), and the three tests below are plain ones in `test_small_machine.py`.
-What is left is what `test_a_large_run_outlives_a_larger_tenants_many_small_ones` asks for. The rest describes it as it was.
+What is left is what `test_a_large_run_outlives_a_larger_tenants_many_small_ones` asks for. Its twin, `test_and_those_small_ones_outlive_it`, is expected to fail. No rule passes both, since the two tenants' runs together need more than the worker has.
+Refusing the later run would still fail one tenant's invoke for another's. Only fixed parts of each worker would not, and a worker does not know how many tenants will come. The rest describes it as it was.
 
 **Showed:** Two scripts, on 800 MB. `hog_that_grows_again_and_again_kills_neighbours_runs`: a
 neighbour whose invokes each take 60 MB loses 3 to 7% of them (28% at 7454c13). `much_smaller_tenants_growth_kills_large_tenants_runs`: a sale

@@ -11,9 +11,9 @@ We had guessed that the worker's own threads filled the container. They were 35 
 
 To close the rest, the limits would have to add up, since a fork can't wait. At a Node sale's peak under the usual `pid_max`, that leaves each of 400 tenants about four threads to grow by, so honest runs would fail on a machine with room.
 
-Ports can't be taken back at all. If each tenant may use a part p of them, six hogs leave another p(1-p)^6, which is at most 5.7%, at a seventh. A lone tenant would then have 4,000 where it has 14,000.
+Ports can't be taken back at all. If each tenant may use a part p of them, six hogs leave another p(1-p)^6, which is at most 5.7%, at a seventh. A lone tenant would then have 4,000 where it has 14,000. We built that: of 4,096 ports, a tenant that was alone could open 574 connections to one server, where it can open about 2,000. So honest functions failed with no neighbour at all, and it was undone.
 
-**Test:** `test_two_tenants_threads_leave_room_for_a_third`, which used to fail now and then. The one for ports in `ports.rs` is expected to fail.
+**Test:** `test_two_tenants_threads_leave_room_for_a_third`, which used to fail now and then. `test_tenants_that_take_the_last_pids_within_one_round_leave_a_neighbour_some`, and the one for ports in `ports.rs`, are expected to fail.
 
 **Cost:** Two readings and a write in each round, for each tenant whose sandboxes could take all that is free.
 

@@ -234,10 +234,15 @@ EXPORT int kill(pid_t process, int number) { return TEMP_FAILURE_RETRY(syscall(S
 EXPORT int killpg(pid_t group, int number) { return group < 0 ? (errno = EINVAL, -1) : kill(-group, number); }
 EXPORT int raise(int number) { return TEMP_FAILURE_RETRY(syscall(SYS_tgkill, getpid(), syscall(SYS_gettid), number)); }
 
+// Before glibc 2.36, `dlsym` may give its oldest version, which has another kind of ID.
+static void *find_timer_create(void *library) {
+  return dlvsym(library, "timer_create", "GLIBC_2.3.3") ?: dlsym(library, "timer_create");
+}
+
 EXPORT int timer_create(clockid_t clock, struct sigevent *event, timer_t *timer) {
   // Before glibc 2.34 it is in a library that the caller may have loaded only for itself.
   int (*create)(clockid_t, struct sigevent *, timer_t *) =
-      dlsym(RTLD_NEXT, "timer_create") ?: dlsym(dlopen(LIBRT_SO, RTLD_LAZY), "timer_create");
+      find_timer_create(RTLD_NEXT) ?: find_timer_create(dlopen(LIBRT_SO, RTLD_LAZY));
   return TEMP_FAILURE_RETRY(create(clock, event, timer));
 }
 

@@ -5,9 +5,10 @@
 #define EXPORT __attribute__((visibility("default")))
 #define ALIAS(name) EXPORT __attribute__((alias(name)))
 
-// A container image may have a glibc as old as 2.17, so this library uses nothing newer. Until 2.34, this is in libdl.
+// A container image may have a glibc as old as 2.17, so this library uses nothing newer. Until 2.34, these are in libdl.
 #ifdef __x86_64__
 __asm__(".symver dlsym, dlsym@GLIBC_2.2.5");
+__asm__(".symver dlvsym, dlvsym@GLIBC_2.2.5");
 #endif
 
 // Opens a file of /proc that the sandbox's lacks, for the code at `caller`. If there is none, it returns -1 and leaves `errno`.

@@ -38,9 +38,15 @@ AWS_CONFIG = {
 
 
 PRINTS_MEMINFO = """#include <fcntl.h>
+#include <signal.h>
+#include <time.h>
 #include <unistd.h>
 __attribute__((force_align_arg_pointer)) void _start(void) {
     static char text[4096];
+    static timer_t timer;
+    static struct sigevent silent = {.sigev_notify = SIGEV_NONE};
+    static struct itimerspec never;
+    if (timer_create(CLOCK_MONOTONIC, &silent, &timer) || timer_settime(timer, 0, &never, 0)) _exit(2);
     _exit(write(open("/dev/stdout", O_WRONLY), text, read(open("/proc/meminfo", O_RDONLY), text, sizeof text)) <= 0);
 }
 """
@@ -82,7 +88,7 @@ def aws_layers():
 
 @functools.cache
 def old_glibc_layer():
-    """glibc 2.17, and at /main a program for it that prints /proc/meminfo on /dev/stdout. It is None without micromamba."""
+    """glibc 2.17, and at /main a program for it that sets a timer and prints /proc/meminfo on /dev/stdout. It is None without micromamba."""
     if not shutil.which("micromamba"):
         return None
     with tempfile.TemporaryDirectory() as scratch:
@@ -100,8 +106,16 @@ def old_glibc_layer():
         )
         libraries = prefix / "x86_64-conda-linux-gnu/sysroot/lib64"
         source.write_text(PRINTS_MEMINFO)
-        run("cc", "-nostdlib", "-o", prefix / "main", source, libraries / "libc.so.6")
-        names = "ld-linux-x86-64.so.2", "libc.so.6", "libdl.so.2"
+        run(
+            "cc",
+            "-nostdlib",
+            "-o",
+            prefix / "main",
+            source,
+            libraries / "libc.so.6",
+            libraries / "librt.so.1",
+        )
+        names = "ld-linux-x86-64.so.2", "libc.so.6", "libdl.so.2", "librt.so.1", "libpthread.so.0"
         files = {f"lib64/{name}": libraries / name for name in names} | {"main": prefix / "main"}
         return layer_of({name: path.read_bytes() for name, path in files.items()})
 
