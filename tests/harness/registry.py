@@ -106,16 +106,8 @@ def old_glibc_layer():
         )
         libraries = prefix / "x86_64-conda-linux-gnu/sysroot/lib64"
         source.write_text(PRINTS_MEMINFO)
-        run(
-            "cc",
-            "-nostdlib",
-            "-o",
-            prefix / "main",
-            source,
-            libraries / "libc.so.6",
-            libraries / "librt.so.1",
-        )
         names = "ld-linux-x86-64.so.2", "libc.so.6", "libdl.so.2", "librt.so.1", "libpthread.so.0"
+        run("cc", "-nostdlib", "-o", prefix / "main", source, *(libraries / name for name in names))
         files = {f"lib64/{name}": libraries / name for name in names} | {"main": prefix / "main"}
         return layer_of({name: path.read_bytes() for name, path in files.items()})
 
