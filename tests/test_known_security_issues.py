@@ -1,13 +1,15 @@
 """Open weaknesses, each of which has a file in journal/bugs/. A test here says what should happen, and fails."""
 
 import json
+from types import SimpleNamespace
 from urllib.parse import urlsplit
 
 import pytest
 import urllib3
-from harness import BINARY, INVOKE, SAMPLE, Caller, browse, eventually, returning, run, zip_of
+from harness import BINARY, INVOKE, SAMPLE, Caller, Http2, browse, eventually, returning, run, zip_of
 from harness.code import go_program
 from harness.etcd import SMALL
+from harness.links import dial, secured
 from test_backup import KEYS, follow
 from test_secrets import new_role
 from test_tls_by_default import MACHINE
@@ -121,6 +123,22 @@ def test_a_script_sets_no_cookie_for_another_tenants_url(cluster, page):
 @pytest.mark.parametrize("role", ["frontend", "dispatcher"])
 def test_the_seal_key_is_kept_from_a_node_that_faces_tenants(cluster, role):
     ensure(not (cluster.credentials(role) / "seal.key").exists())
+
+
+@known_issue("stolen_nodes_reach_too_far")
+@pytest.mark.parametrize("role", ["frontend", "dispatcher"])
+def test_etcd_takes_no_write_from_a_node_that_faces_tenants(cluster, role):
+    url, key = "https://etcd/etcdserverpb.KV/DeleteRange", b"tenant/none"
+    message = b"\n" + bytes([len(key)]) + key
+    body = b"\0" + len(message).to_bytes(4) + message
+    call = SimpleNamespace(method="POST", url=url, body=body, headers={"content-type": "application/grpc"})
+
+    with secured(dial(cluster, "etcd"), cluster.credentials(role), "h2") as link:
+        client = Http2(link)
+        answer = client.finish(client.start(call))
+
+    # A call that fails has only a status.
+    ensure(not answer.body)
 
 
 @known_issue("stolen_nodes_reach_too_far")

@@ -44,4 +44,4 @@ So an expiry shows nothing when it passes, and turns the next ordinary restart i
 
 **No fix is possible.** If renewal needs the operator, a cluster that is left alone dies like that. If it does not, a node renews with what it has on its disk, and so does whoever has a copy. Only the operator knows that there was a theft, and replacing the authority is how they say so.
 
-**Test:** The last two in `tests/test_known_security_issues.py`, expected to fail.
+**Test:** The last three in `tests/test_known_security_issues.py`, expected to fail.
