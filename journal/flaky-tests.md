@@ -243,7 +243,16 @@ The sixth reads init's sockets, which only root can.
 ## Old disks and starved owners, again
 
 The three tests whose messages had been lost ran eight more times each, with `--stalls`. Those of an old disk in the majority and of a deleted database passed every time, so no loss has shown.
-The starved owner's failed once: no bid for a hand-over came within 60 s. That was not traced.
+The starved owner's failed once: no bid for a hand-over came within 60 s. That is traced below.
+
+## The last of them
+
+| Test | Cause | Since then |
+|---|---|---|
+| The starved owner's | The test paused etcd, and then demanded a bid. But a node that has noticed an outage of etcd rightly makes none. It notices after 3 to 4 s, and finding the owner starved and passing a trial take 2.3 s. One stall lost that race for good | If the nodes notice before any bid, the outage ends and another begins. A bid must still be made in an outage, and no invoke may fail in any |
+| Exactly the limit runs; provisioned sandboxes | [A stalled worker was given up too soon](bugs/brief_stall_gives_cold_start_or_503.md) | Fixed in the system, for stalls of up to 3 s and 1 s. The tests are unchanged |
+| `test_a_tenants_busy_sandboxes_do_not_starve_the_building_of_its_next` | Its spinners went on to starve the function's init, which is not what it is about | They stop once the sandbox is built, within the same timeout, and it demands 200 again |
+| The lab's `stale-host` | | A missing lease is an error again, whoever is owner |
 
 ## What readers made of the later changes to tests
 
@@ -253,9 +262,9 @@ Three models that had written none of them read each change. Most were as strict
 |---|---|---|
 | Two in `test_slow_functions.py` | They took the best of three | Undone |
 | Python's unfinished line; system calls that outlast a freeze | A looser check; no bound on CPU | Tightened |
-| `test_a_tenants_busy_sandboxes_do_not_starve_the_building_of_its_next` | It takes a 503 for an expired lease, and does not check that the worker stalled | Open |
-| The lab's `stale-host` | A missing lease is no error after a change of owner | Open |
 | `test_a_tenant_that_has_used_its_share_of_controls_cpu_waits_alone` | It no longer showed that cheap calls are charged | Its flood is of listings again |
+| `test_a_tenants_busy_sandboxes_do_not_starve_the_building_of_its_next` | It takes a 503 for an expired lease, and does not check that the worker stalled | Restored |
+| The lab's `stale-host` | A missing lease is no error after a change of owner | Restored |
 | Two of Kafka's `LATEST` | A mapping with no stored ends is no longer tested after an upgrade has been finished | Tested on both sides of the finish, also in a group with some offsets. There a partition without one is read from its oldest record, where the old test skipped it: 0.3.0's commits look like any tool's, so it can't be told from a partition that was added |
 | The machine's own kill for memory | Unlike its old script, it does not check that an event runs again | `test_an_event_runs_again_after_the_kernel_has_killed_it_for_another_programs_memory` does |
 | Two of log groups' retention and deletion | They allow 30 and 180 s, not the 5 that they had while expected to fail | Kept |

@@ -21,4 +21,18 @@ called the platform, or if the guard stalled too. The last tells a pause of the 
 **The rest.** The front-end must answer by the deadline. A worker that is silent then may hold a timeout or a result, and nothing that the front-end has seen differs. `test_a_timeout_is_reported_though_the_worker_stalls_at_that_moment`
 is expected to fail, and `test_a_caller_whose_worker_is_stopped_is_not_told_of_a_timeout` is its twin. A wider margin would only make it rarer, and would time out handlers that now finish. The log has the worker's own verdict.
 
+**Tried:** A warning ahead. 200 ms before a run's deadline the worker told its caller that the run was still going, and had not been held up. A front-end that heard no more then answered `Sandbox.Timedout`.
+We built that, and stopped the worker near the end of a timeout of 2 s, eight times for each row.
+
+| The handler | The worker stops | As it is | With the warning |
+|---|---|---|---|
+| Hangs | 150 ms before the deadline | `OutcomeUnknown` | `Sandbox.Timedout` |
+| Hangs | 400 ms before | `OutcomeUnknown` | `OutcomeUnknown` |
+| Finishes in time, during the stall | 150 ms before | `OutcomeUnknown` | **`Sandbox.Timedout`,** while its log says that it finished |
+
+That trades a vague answer for a false one (P11), so it was not kept. Whether a run finished during the stall is known only on its machine, and only the worker has a link to the front-end.
+Waiting for it past the deadline would break P7. The guard could speak in its place, but would need a port, credentials and a view of each run's reply. That was not built.
+
+**The front-end's own stall** had the same effect if it was under 200 ms: the verdict could lie unread in its socket as it gave up. It now always reads first (`an_answer_that_arrived_during_a_brief_stall_is_taken`).
+
 With cgroup v1, any failure of a run whose tenant has been at its grant of memory is `OutcomeUnknown` too. The kernel counts a refused allocation only in the cgroup whose limit it met, which is the tenant's, so nothing says which run got the `ENOMEM`.
