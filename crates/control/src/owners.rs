@@ -39,12 +39,23 @@ pub struct Owners {
     statuses: broadcast::Sender<(PlacementId, Vec<PartitionStatus>)>,
     counts: broadcast::Sender<(VersionId, u32)>,
     templates: broadcast::Sender<(VersionId, TemplateState)>,
-    prewarming: broadcast::Sender<(VersionId, PrewarmProgress)>,
+    prewarming: broadcast::Sender<(MoveSubject, PrewarmProgress)>,
     init_checks: broadcast::Sender<(VersionId, InitCheck)>,
     figures: broadcast::Sender<(Ticket, Arc<TenantMetrics>)>,
     applied: broadcast::Sender<(PartitionId, TenantId, Revision)>,
     checked_keys: broadcast::Sender<(Ticket, bool)>,
     leases: broadcast::Sender<(Ticket, Vec<HostLeases>)>,
+}
+
+/// A move that took another's answer would have two questions on their way, and the owner would take the second for a prompt one.
+#[derive(Clone, PartialEq)]
+struct MoveSubject(VersionId, Option<u64>);
+
+impl MoveSubject {
+    fn new(to: VersionId, shifts_at: Option<u64>) -> Self {
+        const ECHOED_FROM: model::ProtocolVersion = model::ProtocolVersion(11);
+        Self(to, shifts_at.filter(|_| wire::cluster_version() >= ECHOED_FROM))
+    }
 }
 
 impl Owners {
@@ -122,7 +133,9 @@ impl Owners {
     /// Starts some of the sandboxes that an alias's next version needs. Returns whether to ask again.
     pub async fn prewarm(&self, partition: PartitionId, alias_move: AliasMove) -> PrewarmProgress {
         let query = Query::Prewarm { partition, alias_move };
-        self.ask_about(alias_move.to, query, &self.prewarming).await.unwrap_or_default()
+        self.ask_about(MoveSubject::new(alias_move.to, alias_move.shifts_at), query, &self.prewarming)
+            .await
+            .unwrap_or_default()
     }
 
     /// Starts a sandbox of a version, unless it has one.
@@ -207,7 +220,7 @@ impl Owners {
                     }
                     Ok(Answer::Initialized { version, sandboxes }) => _ = self.counts.send((version, sandboxes)),
                     Ok(Answer::Template { version, state }) => _ = self.templates.send((version, state)),
-                    Ok(Answer::Prewarm { version, progress }) => _ = self.prewarming.send((version, progress)),
+                    Ok(Answer::Prewarm { version, progress, shifts_at }) => _ = self.prewarming.send((MoveSubject::new(version, shifts_at), progress)),
                     Ok(Answer::InitChecked { version, state }) => _ = self.init_checks.send((version, state)),
                     Ok(Answer::Status(partitions)) => _ = self.statuses.send((node, partitions)),
                     Ok(Answer::TenantMetrics(ticket, figures)) => _ = self.figures.send((ticket, figures)),

@@ -107,7 +107,11 @@ pub async fn control(node: Rc<Node>, stream: Stream) {
                 let answer =
                     node.step(|placement, now, out| placement.prewarm_for(partition, alias_move, now, out));
                 if let Some(progress) = answer {
-                    sender.send(&Answer::Prewarm { version: alias_move.to, progress });
+                    sender.send(&Answer::Prewarm {
+                        version: alias_move.to,
+                        progress,
+                        shifts_at: alias_move.shifts_at,
+                    });
                 }
             }
             Query::CheckInit { partition, tenant, function, version } => {

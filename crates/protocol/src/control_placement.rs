@@ -110,7 +110,7 @@ pub struct AliasMove {
 
 /// How long a gradual move takes, from the last question about it.
 pub const SHIFT_TIME: std::time::Duration = std::time::Duration::from_secs(4);
-/// A question that comes later than this after the one before begins no shift. Its control node may have stopped waiting.
+/// A question that comes later than this after the same move's one before begins no shift. Its control node may have stopped waiting.
 pub const MAX_SHIFT_DELAY: std::time::Duration = std::time::Duration::from_millis(300);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -139,6 +139,9 @@ pub enum Answer {
     Prewarm {
         version: VersionId,
         progress: PrewarmProgress,
+        /// The question's, which tells it from that of another move to the same version.
+        #[serde(default, with = "model::Since::<11>")]
+        shifts_at: Option<u64>,
     },
     /// One for each partition that this node believes it owns.
     Status(Vec<PartitionStatus>),

@@ -32,14 +32,16 @@ struct Shift {
     /// How many sandboxes the version that gains will need.
     wanted: u32,
     asked_at: Time,
+    /// The move's question before was only just answered, so its control node is still waiting.
+    is_timely: bool,
 }
 
 impl Shifts {
-    fn note(&mut self, mut alias_move: AliasMove, wanted: u32, now: Time) {
-        let last = self.0.iter().find(|it| it.alias_move.to == alias_move.to);
-        alias_move.shifts_at.take_if(|_| last.is_none_or(|last| now - last.asked_at > MAX_SHIFT_DELAY));
+    fn note(&mut self, alias_move: AliasMove, wanted: u32, now: Time) {
+        let is_timely =
+            self.0.iter().any(|it| it.alias_move == alias_move && now - it.asked_at <= MAX_SHIFT_DELAY);
         self.0.retain(|it| it.alias_move.to != alias_move.to && now - it.asked_at < SHIFT_TIME);
-        self.0.push(Shift { alias_move, wanted, asked_at: now });
+        self.0.push(Shift { alias_move, wanted, asked_at: now, is_timely });
     }
 
     /// How many sandboxes the version will need, if traffic is shifting to it.
@@ -68,7 +70,11 @@ impl Shifts {
             let old = if seed % 1_000_000 < alias_move.canary_parts_per_million { canary } else { main };
             function.versions().find(|it| Some(it.id) == old)
         };
-        self.0.iter().find(|it| it.alias_move.to == version.id).and_then(old_version).unwrap_or(version)
+        self.0
+            .iter()
+            .find(|it| it.alias_move.to == version.id && it.is_timely)
+            .and_then(old_version)
+            .unwrap_or(version)
     }
 }
 

@@ -84,9 +84,20 @@ fn a_question_that_comes_late_begins_no_shift() {
 }
 
 #[test]
+fn nor_does_one_that_comes_late_just_behind_another_moves() {
+    let mut large = Move::with_runs(MIN_SHIFTED_RUNS);
+    large.rig.wait(2 * MAX_SHIFT_DELAY);
+
+    large.rig.ask_to_prewarm(AliasMove { shifts_at: Some(7), ..large.question });
+
+    assert_eq!(large.commit("moved").tenths_to_new(), 10);
+}
+
+#[test]
 fn a_canary_that_is_promoted_keeps_the_traffic_that_it_had() {
     let mut large = Move::with_runs(MIN_SHIFTED_RUNS);
     (large.question.from[1], large.question.canary_parts_per_million) = (Some(large.new), 500_000);
+    large.rig.ask_to_prewarm(large.question);
 
     // Five of the ten seeds chose the canary.
     assert_eq!(large.commit("moved").tenths_to_new(), 5);
