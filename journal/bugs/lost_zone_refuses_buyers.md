@@ -13,7 +13,7 @@ Fixed where workers can start sandboxes a tenth faster than the ramp needed. Ope
 | The 13% | The successor was starved, and handed over again. [Such a node now bids last](../full-link-thread.md#a-starved-successor), and the same faults [then failed 0.27%](../many-machines-0.3.0.md#a-sale-and-a-lost-owner) |
 | Later 503s | The lost hosts [hold their slots](vanished_host_holds_its_slots.md), and buyers who wait for new sandboxes hold the rest of the limit. Further buyers gave up after a second |
 
-**Fix:** Those now ask again for up to 3 s, which holds no slot. In the simulator, with a limit of twice the peak, so many of 1,500 buyers were refused:
+**Fix:** Those now ask again for up to 3 s of their 30, which holds no slot. In the simulator, with a limit of twice the peak, so many of 1,500 buyers were refused:
 
 | Starts, as a share of what the ramp needs | No fault | A zone is cut off: before, after | One of six workers and the owner lose power |
 |---|---|---|---|

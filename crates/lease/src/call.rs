@@ -8,7 +8,7 @@ use model::{Answer, InvokeError, Outcome, PartitionId, RequestId, VersionId};
 use protocol::*;
 
 use crate::time::{EVENT_TIMEOUT_TOLERANCE, LEASE_SLACK, at_least};
-use crate::tuning::{MIN_QUEUE_TIMEOUT, PERMIT_TERM, STRANDED_AFTER, queue_timeout};
+use crate::tuning::{MAX_QUEUE_TIMEOUT, MIN_QUEUE_TIMEOUT, PERMIT_TERM, STRANDED_AFTER, queue_timeout};
 use crate::{IssuedPermit, Time};
 
 /// The worker times a run out this long before the deadline, so that its word arrives first.
@@ -19,8 +19,11 @@ const LAST_MOMENT: Duration = Duration::from_millis(5);
 const MIN_BUDGET: Duration = Duration::from_millis(150);
 /// How long a worker has to accept an offer. It doubles for each that lapses, in case all are slow.
 const PING_TIMEOUT: Duration = Duration::from_millis(80);
-/// An invoke spends at most one part in this many of its timeout waiting for a provisioned sandbox whose worker has stalled.
-const PATIENCE_PER_TIMEOUT: u32 = 10;
+/// A wait comes out of the handler's time. So an invoke waits for a provisioned sandbox whose worker has stalled for at most
+/// one part in this many of its timeout.
+const TIMEOUT_PER_WAIT_FOR_PROVISIONED: u32 = 30;
+/// The same for slots that silent hosts may hold, within the bounds of a wait in a queue.
+const TIMEOUT_PER_WAIT_FOR_SLOTS: u32 = 10;
 /// How many workers may lack the room before the client is told.
 const MAX_SHORTFALLS: u32 = 3;
 /// How many may refuse for any such reason. One full disk fails the starts of all of a machine's workers.
@@ -250,9 +253,15 @@ impl Call {
                 self.partition = partition;
                 self.retry(now)
             }
-            CallEvent::Denied(Denial::Crowded | Denial::Because(InvokeError::HostsSilent))
-                if self.may_wait(queue_timeout(self.timeout), now) =>
+            CallEvent::Denied(Denial::Because(InvokeError::HostsSilent))
+                if self.may_wait(
+                    (self.timeout / TIMEOUT_PER_WAIT_FOR_SLOTS).clamp(MIN_QUEUE_TIMEOUT, MAX_QUEUE_TIMEOUT),
+                    now,
+                ) =>
             {
+                self.retry(now)
+            }
+            CallEvent::Denied(Denial::Crowded) if self.may_wait(queue_timeout(self.timeout), now) => {
                 self.retry(now)
             }
             CallEvent::Denied(Denial::Crowded) => Step::Finish(Err(InvokeError::OutOfCapacity)),
@@ -284,7 +293,8 @@ impl Call {
 
     /// See [`Acquire::is_patient`].
     pub fn is_patient(&self, now: Time) -> bool {
-        !self.is_second_run() && now - self.arrived < STRANDED_AFTER.min(self.timeout / PATIENCE_PER_TIMEOUT)
+        !self.is_second_run()
+            && now - self.arrived < STRANDED_AFTER.min(self.timeout / TIMEOUT_PER_WAIT_FOR_PROVISIONED)
     }
 
     /// Whether the lease in hand may be traded for one on another worker. Half of the tries are left for real refusals.

@@ -130,6 +130,30 @@ fn but_not_for_long() {
 }
 
 #[test]
+fn nor_for_so_long_that_a_handler_which_needs_most_of_its_timeout_is_killed() {
+    let mut world = World::selling(roomy(3), 40, 5);
+    world.change(Change::Provision(CHECKOUT, 3));
+    world.wait(secs(10));
+    world.inflict(Fault::Pause(A, FOR_GOOD));
+    world.wait(ms(200));
+
+    let calls: Vec<_> = (0..3).map(|_| world.buy(ms(4550))).collect();
+
+    assert!(calls.into_iter().all(|call| world.outcome(call) == Ok(Success)));
+}
+
+#[test]
+fn an_invoke_with_a_short_timeout_is_refused_rather_than_begun_seconds_late() {
+    let mut world = World::selling(roomy(3), 1, 9);
+    let first = world.buy(ms(500));
+    world.inflict(Fault::Pause(world.worker_of(first), ms(2300)));
+
+    let second = world.buy(ms(7500));
+
+    assert_eq!(world.outcome(second), Err(HostsSilent));
+}
+
+#[test]
 fn the_excess_gets_429_though_a_worker_stalls_for_seconds() {
     let mut world = World::selling(roomy(3), 1, 30);
     let busy = world.occupy();
