@@ -25,6 +25,10 @@ def test_a_package_from_a_folder_has_no_ignored_files(cli, folder, settings, pla
     package = {f"src/common/{name}.py": f"NAME = '{name}'" for name in ["__init__", "laptop", "keys/live"]}
     ignored = {".gitignore": "laptop.py", ".lanternfishignore": "/src/common/keys"}
     write(folder / place, package | ignored | {"pyproject.toml": settings.format("common")})
+    write(
+        folder / place,
+        {"build/lib/common/keys/live.py": package["src/common/keys/live.py"], "build/bdist.any/x": ""},
+    )
     write(folder, {"requirements.txt": f"-e {place}"})
     answer_with(folder, FILES.format("common/**/*"))
 
@@ -52,7 +56,7 @@ def test_a_file_can_be_included_from_a_folder_that_is_left_out(cli, folder):
         "a/venv/key.json",
         "a/plugins/.gitkeep",
     ]
-    own = "old/\n!*.json\n!a/.config/prices.txt\n!/a/made/*.txt\n!node_modules\n!a/old/tax.txt"
+    own = "old/\n!*.json\n!a/**/*.json\n!a/.config/prices.txt\n!/a/made/*.txt\n!node_modules\n!a/old/tax.txt"
     write(folder, dict.fromkeys(wanted + others, "") | {".gitignore": "made/", ".lanternfishignore": own})
     answer_with(folder, f"[{FILES.format('a/*/*')}, {FILES.format('a/p*')}]")
 
@@ -121,7 +125,7 @@ def test_typescript_keeps_its_names_and_its_folders_module_type(tenant, cli, fol
 
 def test_a_typescript_function_can_be_sent_as_text_and_choose_a_file_by_its_whole_name(tenant, cli, folder):
     handler = (
-        "const sent = () => { const twice = (n: number) => 2 * n; return twice(2) }\n"
+        "function sha256() {}\nconst sent = () => { const twice = (n: number) => 2 * n; return twice(2) }\n"
         "export const handler = async (event: any) => [(0, eval)(`(${sent})()`), require(`./words/${event.in ?? 'en'}.json`)]"
     )
     deploy_typescript(tenant, folder, {"index.ts": handler, "words/en.json": ["hello"]})
@@ -225,3 +229,57 @@ def test_dependencies_that_would_be_read_wrongly_are_refused(tenant, cli, folder
     write(folder, {"pyproject.toml": f'[project]\nname = "shop"\nversion = "1"\ndependencies = {wanted}'})
 
     assert reason in refusal(tenant, folder)
+
+
+@pytest.mark.parametrize(
+    "handler, files, due",
+    [
+        (
+            "import { routes, ready, then } from './app'; import 'settings'; import './pay'; export const result = [await ready, then()]",
+            {
+                "app.ts": "export const routes: string[] = [], then = () => 3, ready = (async () => { await null; return [...routes] })()",
+                "pay.ts": "import { routes } from './app'; routes.push('pay')",
+            },
+            [["pay"], 3],
+        ),
+        (
+            "import './env'; import { db } from './all'; import * as all from './all'; export const result = [db, all.db]",
+            {"all.ts": "export * from 'settings'"},
+            ["prod", "prod"],
+        ),
+        (
+            "process.env.DB = await 'prod'; export const { result } = await import('./app')",
+            {"app.ts": "import { db } from 'settings'; export const result = db"},
+            "prod",
+        ),
+        (
+            "export const { result } = await (process.env.ADMIN ? import('./admin') : import('./shop'))",
+            {
+                "admin.ts": "import 'settings'; export { result } from './db'",
+                "shop.ts": "import './env'; export { result } from './db'",
+                "db.ts": "export const result = process.env.DB",
+            },
+            "prod",
+        ),
+    ],
+    ids=["in_one_go", "through_a_barrel", "imported_later", "shared_by_later_imports"],
+)
+def test_a_typescript_project_that_is_split_means_the_same(tenant, cli, folder, handler, files, due):
+    package = {"name": "settings", "version": "1.0.0", "type": "module"}
+    write(
+        folder / "settings",
+        {"package.json": package, "index.js": "export const db = process.env.DB ?? 'test'"},
+    )
+    write(folder, {"package.json": {"type": "module", "dependencies": {"settings": "file:settings"}}})
+    files = files | {"index.ts": f"{handler}; export const handler = async () => result"}
+    deploy_typescript(tenant, folder, files | {"env.ts": "process.env.DB = 'prod'; export {}"})
+
+    assert cli("invoke")["result"] == due
+
+
+def test_a_package_whose_files_are_all_ignored_is_refused(tenant, cli, folder):
+    cli("init")
+    write(folder / "common", {"pyproject.toml": SETUPTOOLS.format("common"), "common/__init__.py": ""})
+    write(folder, {"requirements.txt": "./common", ".lanternfishignore": "common/"})
+
+    assert "every file of the package common is ignored" in refusal(tenant, folder)

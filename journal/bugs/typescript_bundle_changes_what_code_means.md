@@ -14,10 +14,8 @@
 
 **Cause:** esbuild differs from `tsc` in the first four. We read only the top folder's manifest.
 
-**Fix:** Names are kept, and the nearest manifest decides. The other three are refused, with the way to deploy one's own build.
-
-**Not chosen:** Always keeping names makes esbuild wrap inner functions in a helper. A function that is sent as text, as to a browser, then fails. So names are kept only in a bundle that has a numbered or underscored class or function, where that can still happen.
+**Fix:** Names are kept, and the nearest manifest decides. The other three are refused, with the way to deploy one's own build. Keeping names first [broke other functions](kept_names_broke_functions_sent_as_text.md).
 
 **Test:** `test_deploy_layouts.py::test_typescript_keeps_its_names_and_its_folders_module_type`, `test_typescript_that_a_bundle_would_break_is_refused` and `test_a_typescript_function_can_be_sent_as_text_and_choose_a_file_by_its_whole_name`.
 
-**Cost:** A second run of esbuild for such bundles. A project that sets `emitDecoratorMetadata` and does not need it, or computes a whole file name, is refused too.
+**Cost:** A project that sets `emitDecoratorMetadata` and does not need it, or computes a whole file name, is refused.

@@ -6,15 +6,16 @@
 
 **Cause:** Packages stay outside the bundle, and Node loads all of a file's imports before its first line.
 
-**Fix:** If one of the project's modules comes before a package, esbuild splits the bundle into a part for each module. The handler's file then imports parts and packages in Node's order. Annotations are ignored, as Node ignores them.
+**Fix:** If one of the project's modules comes before a package, esbuild splits the bundle into a part for each module. The handler's part, and each that `import()` names, then begins by importing parts and packages in Node's order. Annotations are ignored, as Node ignores them.
 
 | Other ways | Why not |
 |---|---|
 | Take the order from the bundle's text | Built, and wrong: esbuild prints a module's imports after all of its dependencies |
+| A loader with an `await import()` for each part | Built, and [a model broke it](split_typescript_ran_callbacks_between_modules.md) |
 | Turn each `import` of a package into `await import()` | It loses live bindings, and the error for a name that a package lacks |
 | Compile each file alone | Imports without extensions, `paths` and re-exported types would all need rewriting |
 
-**Left:** A cycle of modules is one part, so the packages that it imports still load before its first line.
+**Left:** A cycle of modules is one part, so the packages that it imports still load before its first line. A module that has `export * from` a package runs just before its first importer.
 
 **Test:** `test_deploy_layouts.py::test_typescript_modules_and_packages_run_in_the_order_of_their_imports`.
 

@@ -87,8 +87,12 @@ impl Rules {
     pub fn judge(&self, path: &Path, is_folder: bool) -> Verdict {
         let path = &composed(path);
         let is_ignored_there = |(folder, real, rules): &(PathBuf, PathBuf, Rules)| {
-            path.strip_prefix(folder)
-                .is_ok_and(|it| rules.judge(&real.join(it), is_folder) != Verdict::Deployed)
+            let is_listed =
+                |it: &Path| self.own.iter().any(|list| list.matched(real.join(it), is_folder).is_ignore());
+            path.strip_prefix(folder).is_ok_and(is_listed)
+                || path
+                    .strip_prefix(folder)
+                    .is_ok_and(|it| rules.judge(&real.join(it), is_folder) != Verdict::Deployed)
         };
         let ignores = |lists: &[List]| {
             let mut matches = lists.iter().rev().map(|list| list.matched(path, is_folder));
@@ -107,10 +111,18 @@ impl Rules {
         }
     }
 
-    /// The pattern after the `!` that includes this path.
-    pub fn includes(&self, path: &Path, is_folder: bool) -> Option<&str> {
-        let mut matches = self.own.iter().rev().map(|list| list.matched(composed(path), is_folder));
-        matches.find_map(|found| found.inner().copied())?.original().strip_prefix('!')
+    /// The pattern after the `!` that includes this path, joined to its list's folder.
+    pub fn includes(&self, path: &Path, is_folder: bool) -> Option<PathBuf> {
+        let matched = |list: &'_ List| {
+            let pattern = list.matched(composed(path), is_folder).inner()?.original();
+            Some(pattern.strip_prefix('!').map(|it| list.path().join(it.trim_start_matches('/'))))
+        };
+        self.own.iter().rev().find_map(matched)?
+    }
+
+    /// Whether a `!` includes this path by naming `folder`, which holds it. `!*.json` names none.
+    pub fn includes_from(&self, folder: &Path, path: &Path, is_folder: bool) -> bool {
+        self.includes(path, is_folder).is_some_and(|it| it.with_file_name("").starts_with(composed(folder)))
     }
 
     pub fn includes_something_in(&self, folder: &Path) -> bool {

@@ -108,18 +108,17 @@ fn scratch_folder(project: &Path) -> Result<TempDir> {
 }
 
 fn copy_sources(folder: &Path, project: &Project, stage: &Path, progress: &ProgressBar) -> Result<()> {
-    note_ignored_by_git(&sources::copy(folder, project, stage)?, progress);
+    note_left_out("git ignores", &sources::copy(folder, project, stage)?, progress);
     Ok(())
 }
 
-pub fn note_ignored_by_git(ignored: &[PathBuf], progress: &ProgressBar) {
+pub fn note_left_out(what: &str, ignored: &[PathBuf], progress: &ProgressBar) {
     const MAX_NAMED: usize = 10;
     if !ignored.is_empty() {
         let mut names: Vec<_> = ignored.iter().take(MAX_NAMED).map(|path| path.to_string_lossy()).collect();
         names.extend((ignored.len() > MAX_NAMED).then(|| "...".into()));
         let names = names.join(", ");
-        progress
-            .suspend(|| note!("Left out what git ignores: {names}. `!NAME` in {IGNORE_FILE} includes one."));
+        progress.suspend(|| note!("Left out what {what}: {names}. `!NAME` in {IGNORE_FILE} includes one."));
     }
 }
 

@@ -20,7 +20,7 @@ pub fn copy(folder: &Path, project: &Project, stage: &Path) -> Result<Vec<PathBu
     let is_node = project.runtime.language() == Language::Node;
     let mut listing = Listing { project: folder.clone(), is_node, ..Listing::default() };
     listing.unignored.insert(PathBuf::new());
-    listing.add(Path::new(""), Verdict::Deployed, &Rules::around(folder)?)?;
+    listing.add(Path::new(""), None, &Rules::around(folder)?)?;
     let Listing { candidates, mut unignored, .. } = listing;
     // A custom runtime's program is usually built, and so ignored, but it is the one file that is surely meant.
     unignored.extend((project.runtime.language() == Language::Provided).then(|| "bootstrap".into()));
@@ -63,9 +63,11 @@ struct Listing {
     above: Vec<PathBuf>,
 }
 
+type Closed<'a> = Option<(&'a Path, Verdict)>;
+
 impl Listing {
-    /// Adds the contents of one of the project's folders, which has the verdict `outer`.
-    fn add(&mut self, folder: &Path, outer: Verdict, rules: &Rules) -> Result<()> {
+    /// Adds the contents of one of the project's folders. `closed` is the innermost around them that is not deployed.
+    fn add(&mut self, folder: &Path, closed: Closed, rules: &Rules) -> Result<()> {
         let place = &self.project.join(folder);
         let reading = || format!("reading {}", place.display());
         let real = place.canonicalize().with_context(reading)?;
@@ -80,7 +82,15 @@ impl Listing {
             let name = entry.with_context(reading)?.file_name();
             let (source, path) = (place.join(&name), folder.join(&name));
             let is_folder = source.is_dir();
-            let verdict = self.judge(&source, is_folder, outer, &rules);
+            let verdict = self.judge(&source, is_folder, &rules);
+            let closed = match closed {
+                _ if verdict == Verdict::LeftOut => Some((&*source, verdict)),
+                Some((outer, _)) if rules.includes_from(outer, &source, is_folder) => None,
+                Some((_, outer)) if verdict != Verdict::Deployed => Some((&*source, outer)),
+                None if verdict != Verdict::Deployed => Some((&*source, verdict)),
+                closed => closed,
+            };
+            let verdict = closed.map_or(Verdict::Deployed, |(_, verdict)| verdict);
             if verdict != Verdict::LeftOut {
                 self.candidates.insert(path.clone());
             }
@@ -89,28 +99,21 @@ impl Listing {
                 self.unignored.extend(path.ancestors().map(Into::into));
             }
             if is_folder && (verdict != Verdict::LeftOut || rules.includes_something_in(&source)) {
-                self.add(&path, verdict, &rules)?;
+                self.add(&path, closed, &rules)?;
             }
         }
         self.above.pop();
         Ok(())
     }
 
-    /// A wide pattern, such as `!*.json`, includes nothing of [`LEFT_OUT`] or from a folder that is not deployed.
-    fn judge(&self, source: &Path, is_folder: bool, outer: Verdict, rules: &Rules) -> Verdict {
-        let pattern =
-            Path::new(rules.includes(source, is_folder).unwrap_or_default().trim_start_matches('/'));
+    /// A wide pattern, such as `!*/`, includes nothing of [`LEFT_OUT`].
+    fn judge(&self, source: &Path, is_folder: bool, rules: &Rules) -> Verdict {
+        let pattern = rules.includes(source, is_folder).unwrap_or_default();
         let is_installed = self.is_node
             && source.ends_with("node_modules")
             && source.with_file_name("package.json").exists();
         let is_usually_out = LEFT_OUT.iter().any(|name| source.ends_with(name) && !pattern.ends_with(name));
-        let has_its_folder = pattern.iter().count() > 1 && !pattern.starts_with("**");
-        match rules.judge(source, is_folder) {
-            _ if is_installed || is_usually_out => Verdict::LeftOut,
-            Verdict::LeftOut => Verdict::LeftOut,
-            verdict if outer == Verdict::Deployed || has_its_folder => verdict,
-            _ => outer,
-        }
+        if is_installed || is_usually_out { Verdict::LeftOut } else { rules.judge(source, is_folder) }
     }
 }
 

@@ -8,14 +8,15 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use ignore::WalkBuilder;
 
 use super::installed::Installed;
-use super::local_copies::LocalCopies;
+use super::local_copies::{LocalCopies, is_build_base};
 use crate::tenant::ignore_rules::{Rules, Verdict};
 
-/// Returns the sources that only git ignores. What the build wrote after it `began` stays, as a file of its version does.
+/// Returns the sources of what it took out, but for hidden files. What the build wrote after it `began` stays, as a file of
+/// its version does.
 pub fn remove(
     package: &Installed,
     project: &Path,
@@ -28,32 +29,36 @@ pub fn remove(
     };
     let folder = &folder.canonicalize()?;
     let top = if folder.starts_with(project) { project } else { folder };
-    let (sources, mut ignored_by_git) = (files_by_name(folder), Vec::new());
+    let (sources, mut removed, mut is_any_left) = (files_by_name(folder), Vec::new(), false);
     let mut judge = Judge { rules: [(top.into(), Rules::around(top)?.within(top)?)].into() };
     package.retain_files(|path| {
         let (Some(name), Ok(bytes)) = (path.file_name(), fs::read(stage.join(path))) else { return Ok(true) };
         let shared =
             |source: &Path| source.iter().rev().zip(path.iter().rev()).take_while(|(a, b)| a == b).count();
-        let same =
-            sources.get(name).into_iter().flatten().filter(|it| fs::read(it).is_ok_and(|it| it == bytes));
-        // Another may be what an earlier build left.
-        let Some(source) = same.min_by_key(|it| (Reverse(shared(it)), it.iter().count())) else {
-            return Ok(true);
-        };
-        let modified = copies.built_from(source).metadata()?.modified()?;
-        if (began..=SystemTime::now()).contains(&modified) {
-            return Ok(true);
+        let mut same: Vec<_> = sources.get(name).into_iter().flatten().collect();
+        same.retain(|source| fs::read(source).is_ok_and(|it| it == bytes));
+        let rank = |source: &Path| (Reverse(shared(source)), source.iter().count());
+        let best = same.iter().map(|source| rank(source)).min();
+        for source in same.into_iter().filter(|source| Some(rank(source)) == best) {
+            let modified = copies.built_from(source).metadata()?.modified()?;
+            // `src` may be ignored just because its package is installed.
+            let packed: Vec<_> =
+                source.ancestors().take(shared(source)).take_while(|it| *it != top).collect();
+            if !(began..=SystemTime::now()).contains(&modified) && judge.leaves_out(&packed)? {
+                let is_hidden = path.iter().any(|name| name.as_encoded_bytes().starts_with(b"."));
+                removed.extend((!is_hidden).then(|| source.strip_prefix(project).unwrap_or(source).into()));
+                return Ok(false);
+            }
         }
-        // `src` may be ignored just because its package is installed.
-        let packed = source.ancestors().take(shared(source)).take_while(|it| *it != top);
-        let verdicts = packed.map(|it| judge.judge(it)).collect::<Result<Vec<_>>>()?;
-        let verdict = verdicts.into_iter().flatten().next().unwrap_or(Verdict::Deployed);
-        if verdict == Verdict::IgnoredByGit && top != project {
-            ignored_by_git.push(source.clone());
-        }
-        Ok(verdict == Verdict::Deployed)
+        is_any_left = true;
+        Ok(true)
     })?;
-    Ok(ignored_by_git)
+    ensure!(
+        is_any_left || removed.is_empty(),
+        "every file of the package {} is ignored. To ignore only its folder, give that folder's whole path, as in `/libs/`",
+        package.name
+    );
+    Ok(removed)
 }
 
 fn files_by_name(folder: &Path) -> HashMap<OsString, Vec<PathBuf>> {
@@ -61,6 +66,7 @@ fn files_by_name(folder: &Path) -> HashMap<OsString, Vec<PathBuf>> {
     walk.standard_filters(false).follow_links(true).sort_by_file_name(Ord::cmp).filter_entry(|it| {
         ![".git", "node_modules"].iter().any(|name| it.file_name() == *name)
             && !it.path().join("pyvenv.cfg").exists()
+            && !is_build_base(it.path())
     });
     let mut files = HashMap::<_, Vec<_>>::new();
     for entry in walk.build().flatten().filter(|entry| entry.path().is_file()) {
@@ -74,11 +80,17 @@ struct Judge {
 }
 
 impl Judge {
-    /// `None` if it goes with its folder.
-    fn judge(&mut self, path: &Path) -> Result<Option<Verdict>> {
-        let (rules, is_folder) = (self.rules_in(path.parent().unwrap_or(path))?, path.is_dir());
-        let is_named = rules.includes(path, is_folder).is_some_and(|it| !is_folder && it.contains('/'));
-        Ok(Some(rules.judge(path, is_folder)).filter(|verdict| *verdict != Verdict::Deployed || is_named))
+    /// `places` are a file and some of the folders around it, innermost first.
+    fn leaves_out(&mut self, places: &[&Path]) -> Result<bool> {
+        for place in places {
+            if self.rules_in(place.parent().unwrap_or(place))?.judge(place, place.is_dir())
+                != Verdict::Deployed
+            {
+                let file = places[0];
+                return Ok(!self.rules_in(file.parent().unwrap_or(file))?.includes_from(place, file, false));
+            }
+        }
+        Ok(false)
     }
 
     fn rules_in(&mut self, folder: &Path) -> Result<&Rules> {

@@ -111,7 +111,7 @@ pub fn needs_copy(folder: &Path) -> bool {
 }
 
 /// Whether setuptools has built a wheel in it.
-fn is_build_base(folder: &Path) -> bool {
+pub fn is_build_base(folder: &Path) -> bool {
     let mut entries = fs::read_dir(folder).into_iter().flatten().flatten();
     entries.any(|it| it.file_name().to_string_lossy().starts_with("bdist.") && it.path().is_dir())
 }

@@ -29,7 +29,7 @@ use self::local_copies::{LocalCopies, needs_copy};
 use self::other_sources::OtherSources;
 use self::pip_settings::PipSettings;
 use self::requirements::Requirements;
-use super::pack::{note_ignored_by_git, output, run};
+use super::pack::{note_left_out, output, run};
 use crate::output::note;
 
 /// uv's other variables would choose packages differently from pip.
@@ -141,7 +141,8 @@ fn install_once(
         *source = copies.to_originals(&source.to_string_lossy()).into();
     }
     for package in &installed {
-        note_ignored_by_git(&ignored_files::remove(package, folder, stage, &copies, began)?, progress);
+        let removed = ignored_files::remove(package, folder, stage, &copies, began)?;
+        note_left_out(&format!("is ignored in {}", package.name), &removed, progress);
     }
     Installed::all_in(stage)?.iter().try_for_each(|package| package.forget_local_source(&copies))?;
     // uv leaves its lock behind, unless the list was empty.

@@ -81,8 +81,11 @@ pub fn dependencies(folder: &Path) -> Result<Option<String>> {
     if let Some(file) = UNREAD_FILES.into_iter().find(has).filter(|_| !LOCK_FILES.iter().any(has)) {
         bail!("the project has a {file}, {EXPORT}");
     }
-    let lists_some =
-        |file: &&str| files::read(&folder.join(file)).is_ok_and(|it| it.contains("install_requires"));
+    let lists_some = |file: &&str| {
+        files::read(&folder.join(file)).is_ok_and(|it| {
+            it.replace(' ', "").replace("install_requires=[]", "").contains("install_requires")
+        })
+    };
     if let Some(file) =
         ["setup.cfg", "setup.py"].into_iter().find(lists_some).filter(|_| project.name.is_none())
     {

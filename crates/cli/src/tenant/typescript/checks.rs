@@ -52,22 +52,6 @@ pub fn check(bundle: &str, inputs: &BTreeSet<PathBuf>, handler: &Path, folder: &
     Ok(())
 }
 
-/// esbuild numbers the names that two modules share, and gives a class that names itself an underscore.
-pub fn may_have_renamed(bundle: &str) -> bool {
-    let is_numbered = |name: &str| name.ends_with(|last: char| last.is_ascii_digit());
-    bundle.lines().any(|line| {
-        let words: Vec<_> = line.split([' ', '(', '*']).filter(|word| !word.is_empty()).collect();
-        words.array_windows().any(|&[word, next]| match (word, next) {
-            ("class", name) => name.starts_with('_') || is_numbered(name),
-            ("function", name) => is_numbered(name),
-            (name, "=") => {
-                is_numbered(name) && ["class", "function", "=>"].iter().any(|it| words.contains(it))
-            }
-            _ => false,
-        })
-    })
-}
-
 /// That includes loading a module whose name is computed, which esbuild leaves to the function.
 fn use_of_own_location(line: &str) -> Option<&str> {
     let is_computed = |call: &&str| {

@@ -14,7 +14,8 @@ use ignore::WalkBuilder;
 use indicatif::ProgressBar;
 use serde_json::Value;
 
-use self::checks::{may_have_renamed, source_of};
+use self::checks::source_of;
+use self::order::Order;
 use super::ignore_rules::IGNORE_FILE;
 use super::pack::output;
 use crate::files;
@@ -30,6 +31,9 @@ const COMMON_JS_NAMES: [&str; 3] = [
     "--define:__dirname=__lanternfish__dirname",
     "--define:__filename=__lanternfish__filename",
 ];
+/// In place of a call of esbuild's helper, which a function lacks once it is sent elsewhere as text, as Puppeteer's are.
+const NAMING: &str =
+    " ((it, value) => Object.defineProperties(it, { name: { value, configurable: true } }))(";
 
 /// A handler and the project's other sources. Packages are not bundled, because those with native code or data files
 /// would break.
@@ -40,13 +44,12 @@ pub struct Bundle {
 
 struct Handler {
     source: PathBuf,
-    export: String,
     is_module: bool,
 }
 
 /// Bundles the handler, if it is TypeScript.
 pub fn compile(folder: &Path, handler: &str, stage: &Path, progress: &ProgressBar) -> Result<Option<Bundle>> {
-    let (module, export) = handler.rsplit_once('.').unwrap_or((handler, ""));
+    let module = handler.rsplit_once('.').map_or(handler, |(module, _)| module);
     let file = |extension: &str| PathBuf::from(format!("./{module}.{extension}"));
     let exists = |extension: &&str| stage.join(file(extension)).exists();
     let Some(extension) = ["ts", "mts", "cts"].into_iter().find(exists) else { return Ok(None) };
@@ -54,7 +57,7 @@ pub fn compile(folder: &Path, handler: &str, stage: &Path, progress: &ProgressBa
         return Err(ambiguous(&file(compiled), &file(extension)));
     }
     let is_module = extension == "mts" || (extension == "ts" && has_module_type(stage, &file(extension))?);
-    let handler = Handler { source: file(extension), export: export.into(), is_module };
+    let handler = Handler { source: file(extension), is_module };
     let inputs = run_esbuild(folder, &handler, stage, progress)?;
     Ok(Some(Bundle { handler, inputs }))
 }
@@ -137,7 +140,7 @@ impl Bundle {
 /// Writes the bundle into the stage, and returns its sources.
 fn run_esbuild(
     folder: &Path,
-    Handler { source, export, is_module }: &Handler,
+    Handler { source, is_module }: &Handler,
     stage: &Path,
     progress: &ProgressBar,
 ) -> Result<BTreeSet<PathBuf>> {
@@ -155,7 +158,7 @@ fn run_esbuild(
             esbuild.args(["--yes", ESBUILD]);
         }
         esbuild.args(["--bundle", "--packages=external", "--platform=node", "--target=node20"]);
-        esbuild.args(["--sourcemap", "--ignore-annotations", "--log-level=warning"]);
+        esbuild.args(["--sourcemap", "--keep-names", "--ignore-annotations", "--log-level=warning"]);
         esbuild.args([format!("--format={format}"), format!("--metafile={}", report.display())]);
         esbuild.args(["empty-glob", "call-import-namespace"].map(|it| format!("--log-override:{it}=error")));
         esbuild.args(COMMON_JS_NAMES.iter().filter(|_| *is_module));
@@ -177,16 +180,16 @@ fn run_esbuild(
     checks::check(&text, &inputs, handler, &folder)?;
     inputs.iter().try_for_each(|input| check_input(input, &folder, stage))?;
 
-    // Only if it must be, since a function that is sent elsewhere as text, as Puppeteer's are, then lacks esbuild's helper.
-    let keep_names = may_have_renamed(&text).then_some("--keep-names");
-    if let Some(loader) = order::loader(&text, &found, export).filter(|_| *is_module) {
-        order::split(esbuild().args(keep_names), &loader, &bundle, &report)?;
-    } else if keep_names.is_some() {
-        output(whole.args(keep_names))?;
+    if let Some(order) = Order::of(&text, &found).filter(|_| *is_module) {
+        order.split(&mut esbuild(), &bundle, &report)?;
     }
-    let outputs = order::parts_of(&bundle)?.into_iter().chain([bundle.with_added_extension("map")]);
-    for map in outputs.filter(|path| path.extension().is_some_and(|extension| extension == "map")) {
-        make_map_portable(&map, &folder, stage)?;
+    for path in order::parts_of(&bundle)?.into_iter().chain([bundle.with_added_extension("map"), bundle]) {
+        if path.extension().is_some_and(|extension| extension == "map") {
+            make_map_portable(&path, &folder, stage)?;
+        } else {
+            let text = fs::read_to_string(&path)?;
+            fs::write(path, text.replace(" __name(", NAMING).replace("\n__name(", &format!("\n{NAMING}")))?;
+        }
     }
     Ok(inputs)
 }

@@ -1,9 +1,9 @@
 //! Keeps the order in which an ES project's modules run. Node loads all of a file's imports before its first line, so in one
-//! bundle every package would run before `import './env.js'`. Such a project is split into a part for each module, and a
-//! loader imports the parts and the packages in turn.
+//! bundle every package would run before `import './env.js'`. Such a project is split into a part for each module. The
+//! handler's, and each that is imported later, begins by importing the parts and packages that it needs in Node's order.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
-use std::fs::{self, File};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -16,6 +16,7 @@ use crate::tenant::pack::output;
 
 /// A part's name begins with its bundle's, and this.
 const PART: &str = "-lanternfish-";
+const SHARED: &str = "shared-";
 const HASH_LENGTH: usize = 8;
 
 /// esbuild's metafile.
@@ -29,7 +30,6 @@ pub struct Report {
 #[serde(default, rename_all = "camelCase")]
 pub struct Module {
     imports: Vec<Import>,
-    exports: Vec<String>,
     entry_point: Option<String>,
 }
 
@@ -43,33 +43,82 @@ struct Import {
     with: Map<String, Value>,
 }
 
-/// The loader's source, or `None` if the whole bundle has the right order.
-pub fn loader(bundle: &str, report: &Report, export: &str) -> Option<String> {
-    let whole = report.outputs.values().find(|output| output.entry_point.is_some())?;
-    // The report also lists imports that were only for types. The bundle has the others, under each module's name.
-    let (mut packages, mut module) = (HashSet::new(), "");
-    for line in bundle.lines() {
-        module = line.strip_prefix("// ").filter(|it| report.inputs.contains_key(*it)).unwrap_or(module);
-        let is_import = ["import ", "} from ", "export * "].iter().any(|start| line.starts_with(start));
-        let package = line.rsplit('"').nth(1).filter(|name| is_import && !name.starts_with("node:"));
-        packages.extend(package.map(|name| (module, name)));
-    }
-    let mut walk = Walk { report, packages, reaches: HashMap::new(), order: Vec::new() };
-    walk.visit(whole.entry_point.as_deref()?);
-    if walk.order.is_sorted_by_key(|path| path.starts_with("./")) {
-        return None;
+#[derive(Clone, Copy)]
+enum Step<'a> {
+    Package(&'a str),
+    Module(&'a str),
+}
+
+/// What must run before each module at which loading begins. The handler's is the first.
+pub struct Order<'a>(Vec<(&'a str, Vec<Step<'a>>)>);
+
+impl<'a> Order<'a> {
+    /// `None` if the whole bundle has the right order.
+    pub fn of(bundle: &'a str, report: &'a Report) -> Option<Self> {
+        let handler = report.outputs.values().find_map(|output| output.entry_point.as_deref())?;
+        // The report also lists imports that were only for types. The bundle has the others, under each module's name.
+        let (mut packages, mut barrels, mut module) = (HashSet::new(), HashSet::new(), "");
+        for line in bundle.lines() {
+            module = line.strip_prefix("// ").filter(|it| report.inputs.contains_key(*it)).unwrap_or(module);
+            let is_import = ["import ", "} from ", "export * "].iter().any(|start| line.starts_with(start));
+            let package = line.rsplit('"').nth(1).filter(|name| is_import && !name.starts_with("node:"));
+            packages.extend(package.map(|name| (module, name)));
+            // esbuild could not find a package's names through a part of its own.
+            barrels.extend(line.trim_start().starts_with("__reExport(").then_some(module));
+        }
+        let walk = |first| {
+            let mut walk =
+                Walk { report, packages: packages.clone(), reaches: HashMap::new(), order: Vec::new() };
+            walk.visit(first);
+            walk.order.pop();
+            walk
+        };
+        let Walk { order, packages: later, .. } = walk(handler);
+        if later.is_empty() && order.is_sorted_by_key(|step| matches!(step, Step::Module(_))) {
+            return None;
+        }
+        let imports = report.inputs.values().flat_map(|module| &module.imports);
+        let later = imports.filter(|it| it.kind == "dynamic-import" && !it.external && it.path != handler);
+        let later: BTreeSet<_> =
+            later.map(|import| &*import.path).filter(|it| report.inputs.contains_key(*it)).collect();
+        let has_part = |step: &Step| !matches!(step, Step::Module(module) if barrels.contains(module));
+        let steps = |first| (first, walk(first).order.into_iter().filter(has_part).collect());
+        Some(Self([handler].into_iter().chain(later).map(steps).collect()))
     }
 
-    let mut imports: Vec<_> = walk.order.iter().map(|path| format!("import({})", json!(path))).collect();
-    let handler = imports.pop()?;
-    let mut names = whole.exports.clone();
-    // It may come from `export *`.
-    names.extend((!names.iter().any(|name| name == export)).then(|| export.into()));
-    let exports = names.iter().map(|name| json!(name)).enumerate();
-    let exports =
-        exports.map(|(at, name)| format!("const e{at} = handler[{name}]; export {{ e{at} as {name} }}\n"));
-    let lines = imports.iter().map(|import| format!("await {import}\n"));
-    Some(lines.chain([format!("const handler = await {handler}\n")]).chain(exports).collect())
+    /// Puts the handler's part in the bundle's place, and the others beside it.
+    pub fn split(&self, esbuild: &mut Command, bundle: &Path, report: &Path) -> Result<()> {
+        let (stem, mut names) = (stem_of(bundle)?, HashMap::new());
+        for (first, steps) in &self.0 {
+            for step in [Step::Module(first)].iter().chain(steps) {
+                if let Step::Module(module) = *step
+                    && !names.contains_key(module)
+                {
+                    let name =
+                        if names.is_empty() { stem.into() } else { format!("{stem}{PART}{}", names.len()) };
+                    esbuild.arg(format!("{name}=./{module}"));
+                    names.insert(module, format!("./{name}.mjs"));
+                }
+            }
+        }
+        esbuild.args([
+            "--splitting",
+            "--out-extension:.js=.mjs",
+            &format!("--chunk-names={stem}{PART}{SHARED}[hash]"),
+        ]);
+        output(esbuild.arg(format!("--outdir={}", bundle.with_file_name("").display())))?;
+        for (first, steps) in &self.0 {
+            let imports = steps.iter().map(|step| match step {
+                Step::Package(name) => format!("import {}; ", json!(name)),
+                Step::Module(module) => format!("import {}; ", json!(names[module])),
+            });
+            // On the banner's line, so that the source map still holds.
+            let path = bundle.with_file_name(&names[first]);
+            let (text, imports) = (fs::read_to_string(&path)?, String::from_iter(imports));
+            fs::write(path, text.replacen("import ", &(imports + "import "), 1))?;
+        }
+        number_shared_parts(bundle, report)
+    }
 }
 
 /// Finds the order in which Node would finish modules and packages. Of a cycle it lists only the module by which that is
@@ -80,7 +129,7 @@ struct Walk<'a> {
     packages: HashSet<(&'a str, &'a str)>,
     /// The earliest unfinished module that each leads back to, numbered as they were begun.
     reaches: HashMap<&'a str, usize>,
-    order: Vec<String>,
+    order: Vec<Step<'a>>,
 }
 
 impl<'a> Walk<'a> {
@@ -99,39 +148,33 @@ impl<'a> Walk<'a> {
                 self.reaches.insert(module, self.reaches[module].min(self.reaches[path]));
             } else if self.packages.contains(&(module, path)) {
                 self.packages.retain(|(_, package)| *package != path);
-                self.order.push(path.into());
+                self.order.push(Step::Package(path));
             }
         }
         if self.reaches[module] == number {
             self.reaches.extend(open.drain(..).map(|member| (member, usize::MAX)));
             // A table for a computed import is no file.
-            self.order.extend(self.report.inputs.contains_key(module).then(|| format!("./{module}")));
+            self.order.extend(self.report.inputs.contains_key(module).then_some(Step::Module(module)));
         }
         open
     }
 }
 
-/// Puts the loader in the bundle's place, and the parts beside it.
-pub fn split(esbuild: &mut Command, loader: &str, bundle: &Path, report: &Path) -> Result<()> {
-    let (source, stem) = (report.with_file_name("loader.js"), stem_of(bundle)?);
-    fs::write(&source, loader)?;
-    esbuild.stdin(File::open(source)?).args(["--splitting", "--out-extension:.js=.mjs"]);
-    esbuild.args([format!("--entry-names={stem}"), format!("--chunk-names={stem}{PART}[hash]")]);
-    output(esbuild.arg(format!("--outdir={}", bundle.with_file_name("").display())))?;
-
-    // The hashes depend on where the project lies.
+/// Their hashes depend on where the project lies.
+fn number_shared_parts(bundle: &Path, report: &Path) -> Result<()> {
+    let mark = &format!("{PART}{SHARED}");
     let mut numbers = HashMap::new();
-    for hash in files::read(report)?.split(PART).skip(1).filter_map(|rest| rest.get(..HASH_LENGTH)) {
+    for hash in files::read(report)?.split(mark).skip(1).filter_map(|rest| rest.get(..HASH_LENGTH)) {
         let next = numbers.len();
         numbers.entry(hash.to_owned()).or_insert(next);
     }
     let rename = |text: &str| {
         let pieces =
-            text.split(PART).map(|piece| match piece.get(..HASH_LENGTH).and_then(|it| numbers.get(it)) {
+            text.split(mark).map(|piece| match piece.get(..HASH_LENGTH).and_then(|it| numbers.get(it)) {
                 Some(number) => format!("{number:0HASH_LENGTH$}{}", &piece[HASH_LENGTH..]),
                 None => piece.into(),
             });
-        pieces.collect::<Vec<_>>().join(PART)
+        pieces.collect::<Vec<_>>().join(mark)
     };
     for path in parts_of(bundle)?.iter().map(PathBuf::as_path).chain([bundle]) {
         let (text, name) =
