@@ -77,3 +77,13 @@ Figures are anonymous MB, from one run each on a busy machine, with one or two c
 *A wrong guess:* that a semaphore of four keeps a pool to four threads. The logs' pool reached 27, probably because a thread that has given its result is not yet idle when the next job comes.
 
 Reads of logs now use at most six cores of a node. What all this costs in CPU was not measured, and no test guards it but the soak's `nothing_leaks`.
+
+### An hour
+
+The same load, with a deploy for each tenant every two minutes, ran for 65 minutes on two control nodes: 121,000 invokes, of which none failed. The machine's load was 25 to 200. It is one run, with no faults, of the program before backups had logs.
+
+| Minute | 5 | 10 | 20 | 30 | 40 | 50 | 60 | 65 |
+|---|---|---|---|---|---|---|---|---|
+ROW
+
+The two grew by 1 and 3 MB in the last 25 minutes, where the first soak's grew by over 1 MB a minute.

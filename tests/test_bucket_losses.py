@@ -1,6 +1,7 @@
 """A bucket that is down, or has lost an object, costs no more than it must."""
 
 import os
+import random
 import time
 from pathlib import Path
 
@@ -14,8 +15,9 @@ from test_history import totals
 from test_log_store import printer, say
 from test_logs import printed
 
-# Long enough to be given bytecode.
-CODE = zip_of({"index.py": "def handler(*_): return 7\n" * 400})
+# Both the source and the zip are large enough to be given bytecode.
+CODE = zip_of({"index.py": "def handler(*_): return 7\n" * 400, "bulk": random.Random(1).randbytes(4096)})
+AWAITING_BYTECODE = "lanternfish_tenants_awaiting_bytecode"
 
 
 def test_a_short_segment_is_named_and_stops_no_later_line(own_cluster):
@@ -77,8 +79,8 @@ def test_and_after_its_runtime_is_changed_and_changed_back(own_cluster):
     tenant = cluster.new_tenant()
     # The worker gets only the zip that has bytecode.
     cluster.cli("node", "stop", "worker-0")
-    source = "".join(f"def f{number}(): return {number}\n" for number in range(400))
-    tenant.deploy(code=zip_of({"index.py": source + "def handler(*_): return 7"}))
+    tenant.deploy(code=CODE)
+    eventually(lambda: len(stored_zips(cluster)) > 1 and not cluster.metric("control", AWAITING_BYTECODE))
     cluster.cli("node", "start", "worker-0")
     cluster.until_serving()
     tenant.invoke().result
@@ -99,6 +101,7 @@ def test_damaged_code_is_named_before_anything_needs_it(own_cluster):
 
     cluster.cli("node", "restart", "control-0")
     eventually(lambda: file.name in cluster.cli("status", check=False).stdout)
+    eventually(lambda: cluster.metric("control", 'lanternfish_upkeep_failures_total.*"check_objects"'))
 
 
 def test_so_are_damaged_logs_and_history(own_cluster):

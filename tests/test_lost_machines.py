@@ -122,7 +122,7 @@ def test_an_answered_run_is_counted_though_its_worker_is_lost(own_cluster):
     with bucket_down(cluster):
         tenant.invoke(event={"text": "unsent"}).result
         lost = cluster.kill_all("worker", "control")
-    for name in "unsent-counts", "unsent-counts.new", "recent-counts":
+    for name in "unsent-counts", "unsent-counts.new", "recent-counts", "recent-counts.copy":
         (cluster.dir / "data/worker-0" / name).unlink(missing_ok=True)
     restart(cluster, lost)
     cluster.until_serving()

@@ -11,6 +11,6 @@ of runtime dropped the zip with bytecode, which was the only one that workers ha
 **Fix:** While the bucket is out of reach, a worker asks every other for the zip, twelve at a time. A version keeps another
 runtime's compiled zip until it has its own.
 
-**Test:** `tests/test_bucket_losses.py`.
+**Test:** `tests/test_bucket_losses.py`. The one for a changed runtime at first passed without the fix, because its zip was under the 2 KiB from which code gets bytecode.
 
 **Cost:** In an outage, a fetch can open a connection to each worker.

@@ -21,5 +21,5 @@ Fixed for images of up to 1 GiB. Narrowed for larger ones, and for long pulls.
 
 That costs a tenant its second large load, and a control node the memory of two more pulls.
 
-**Why some wait stays:** Each load and pull holds a thread and memory, so only so many can be under way, and one more tenant must wait or take another's place. A pull can't stop and go on, since its layers are compressed streams.
+**Why some wait stays:** Each load and pull holds a thread and memory, so only so many can be under way, and one more tenant must wait or take another's place. A pull can't stop and go on within a layer, which is one compressed stream and may be the whole image. Spooling layers to a disk, which control nodes don't use for pulls, was not tried.
 So taking its place begins it again, and if newcomers always may, a long pull never ends. Until a pull has ended, a slow registry and a large image look the same.

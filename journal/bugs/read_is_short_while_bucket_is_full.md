@@ -18,3 +18,8 @@ One write that fails on a hung Garage node is enough. The audit's records were n
 **Two gaps in that fix,** found by a model testing the operator's tools. A read whose 10 s ended between an append's timeout and its resend went ahead. So did the first read after an outage, since appends that were turned away at once had never counted.
 A node now expects the resend of every append that it did not store, and the sequel of a full one, for 3 s, and dates each from its first try. A read that times out always fails. The tests are in `crates/function_logs/src/backlog.rs`.
 A read can wait those 3 s for a worker that has died.
+
+That model's script still got one short read in 18. By reading, an append that a second control node had taken could wait there for longer than the first expected it. The second now offers it to the first again every 1.5 s.
+Only that script tests this.
+
+A token from before a missing segment could also be given back unchanged for ever, if none of the lines up to the gap were its own. It now moves to the gap, and gets 503 (`a_token_from_before_a_missing_segment_is_not_given_back_for_ever`).

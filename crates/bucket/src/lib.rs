@@ -277,10 +277,11 @@ impl Bucket {
     }
 
     pub async fn size(&self, key: &str) -> Result<Option<u64>> {
-        self.call("head", key, 0, |store, path| async move {
-            unless_absent(store.head(&path).await.map(|object| object.size))
-        })
-        .await
+        Ok(self.head(key).await?.map(|object| object.size))
+    }
+
+    async fn head(&self, key: &str) -> Result<Option<ObjectMeta>> {
+        self.call("head", key, 0, |store, path| async move { unless_absent(store.head(&path).await) }).await
     }
 
     /// Succeeds if the object is absent.

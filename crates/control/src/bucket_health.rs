@@ -49,6 +49,13 @@ impl BucketHealth {
                 if report.borrow().is_none() {
                     _ = bucket::damage::exchange(&bucket).await.map(|keys| report_damage.send_replace(keys));
                 }
+                if let Some(key) = report_damage.borrow().first() {
+                    wire::report_failure(
+                        "check_objects",
+                        "bucket",
+                        &anyhow::anyhow!("{key} is damaged or missing"),
+                    );
+                }
                 tokio::time::sleep(PROBE_INTERVAL).await;
             }
         });

@@ -85,7 +85,9 @@ pub async fn read(holder: &Holder, query: LogQuery) -> Result<LogPage> {
         (filter, page, segments, gap)
     };
     let page = scan(holder, segments.clone(), filter, page).await?.finish(&segments);
-    Ok(LogPage { next: page.next.or((gap == Some(page.arrived)).then_some(page.forward)), ..page })
+    let at_gap =
+        gap.filter(|gap| *gap == page.arrived).map(|gap| LogCursor::at(gap, page.forward.behind_from));
+    Ok(LogPage { next: page.next.or(at_gap), ..page })
 }
 
 /// Where the first gap begins, if the read's range ends by then, and it has yet to get there.

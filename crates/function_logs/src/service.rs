@@ -27,7 +27,9 @@ use crate::router::Router;
 use crate::rulebook::{LimitsOf, Rulebook, keep_shards_held};
 use crate::storage::{IsTenants, Storage};
 use crate::store::Store;
-use crate::tuning::{LINK_BYTES, NODE_BYTES, NODE_REPLICA_BYTES, RETRY_INTERVAL, SHARDS, SHIPMENT_BYTES};
+use crate::tuning::{
+    EXPECT_APPEND_FOR, LINK_BYTES, NODE_BYTES, NODE_REPLICA_BYTES, RETRY_INTERVAL, SHARDS, SHIPMENT_BYTES,
+};
 use crate::witness::{AskOwners, LastLeases, Witness, keep_announcing};
 use crate::{LogPage, LogQuery, LogStreamSpan, migration, retention, scrub};
 
@@ -173,9 +175,22 @@ impl Node {
     pub async fn call(&self, request: Request, payload: Bytes) -> Reply {
         let Self { router, store, runtime, .. } = self.clone();
         let task = runtime.spawn(async move {
-            match router.call(&request, &payload).await {
-                Reply::Unavailable => store.serve(&request, &payload).await,
-                reply => reply,
+            let reply = router.call(&request, &payload).await;
+            if !matches!(reply, Reply::Unavailable) {
+                return reply;
+            }
+            // Reads go to the earlier nodes first, which must go on expecting an append for as long as it waits here.
+            let offer_again = async {
+                loop {
+                    sleep(EXPECT_APPEND_FOR / 2).await;
+                    if let stored @ Reply::Stored(..) = router.call(&request, &payload).await {
+                        return stored;
+                    }
+                }
+            };
+            tokio::select! {
+                reply = store.serve(&request, &payload) => reply,
+                stored = offer_again, if matches!(request, Request::Append { .. }) => stored,
             }
         });
         AbortOnDropHandle::new(task).await.unwrap_or(Reply::Unavailable)

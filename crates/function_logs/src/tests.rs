@@ -632,3 +632,20 @@ async fn the_lines_before_a_missing_segment_can_be_read_and_that_read_ends_only_
     sweep(&second).await;
     assert_eq!(read(&second, query).await, ["late"]);
 }
+
+#[tokio::test]
+async fn a_token_from_before_a_missing_segment_is_not_given_back_for_ever() {
+    let cluster = Cluster::new();
+    let (first, second) = (cluster.node(), cluster.node());
+    cluster.print(&first, 1, "given").await;
+    let token = page(&first, all()).await.unwrap().forward;
+    send(&first, &cluster.batch(LOG, "other", &[line(2, "another function's")])).await;
+    cluster.print(&first, 3, "lost").await;
+    let _hidden = cluster.hide(cluster.last_segment(&first).await);
+    cluster.print(&first, 9, "after").await;
+    let query = |cursor| LogQuery { until_ms: Some(5), cursor, ..all() };
+
+    let next = page(&second, query(Some(token))).await.unwrap().next;
+
+    assert!(page(&second, query(next)).await.unwrap_err().contains("missing"));
+}

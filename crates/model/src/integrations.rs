@@ -53,7 +53,8 @@ pub struct VpcConfig {
 
 impl Version {
     pub fn log_group(&self) -> String {
-        self.integrations.log_group.clone().unwrap_or_else(|| format!("/aws/lambda/{}", self.function_name))
+        let chosen = self.integrations.log_group.clone().filter(|name| !name.is_empty());
+        chosen.unwrap_or_else(|| format!("/aws/lambda/{}", self.function_name))
     }
 }
 
@@ -90,5 +91,18 @@ impl LogGroup {
     pub fn oldest_kept(&self, now_unix_ms: u64) -> Option<u64> {
         let retained = now_unix_ms.saturating_sub(u64::from(self.kept_days()?) * 86_400_000);
         Some(retained.max(self.hidden_before_unix_ms))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_version_from_an_older_owner_names_its_own_group() {
+        let integrations = Integrations { log_group: Some(String::new()), ..Integrations::default() }.into();
+        let version = Version { function_name: "shop".into(), integrations, ..Version::default() };
+
+        assert_eq!(version.log_group(), "/aws/lambda/shop");
     }
 }

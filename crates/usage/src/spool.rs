@@ -157,11 +157,11 @@ impl Unsent {
             fs::rename(draft_of(path), path)?;
         }
         let mut unsent = Self::read_file(path)?;
-        // A snapshot is not synced, so a loss of power may have damaged it.
-        if let Ok(snapshot) = Self::read_file(&snapshot_of(path))
-            && snapshot.backlog.generation > unsent.backlog.generation
-        {
-            unsent = snapshot;
+        // A loss of power may have damaged the one that was being written.
+        for snapshot in snapshots_of(path).iter().filter_map(|it| Self::read_file(it).ok()) {
+            if snapshot.backlog.generation > unsent.backlog.generation {
+                unsent = snapshot;
+            }
         }
         // They may have been sent since the file was written, so no row may join them.
         if let Some(mut ids) = unsent.backlog.pending_ids.take() {
@@ -203,18 +203,26 @@ impl Unsent {
     }
 }
 
-/// Keeps [`Unsent::contents`] for after a kill, without waiting for the disk. All their counts must have IDs, since they may be
+/// Keeps [`Unsent::contents`] for after a kill or a loss of power, or with `None` removes them. All their counts must have IDs, since they may be
 /// sent before the snapshot is replaced.
 pub fn write_snapshot(path: &Path, contents: Option<Vec<u8>>) -> Result<()> {
-    let Some(contents) = contents else { return remove_file(&snapshot_of(path)) };
-    let mut file =
-        File::options().write(true).create(true).truncate(false).mode(0o600).open(snapshot_of(path))?;
-    file.write_all(&contents)?;
-    Ok(file.set_len(contents.len() as u64)?)
+    let write =
+        |path: &PathBuf| contents.as_ref().map_or_else(|| remove_file(path), |it| overwrite(path, it));
+    snapshots_of(path).iter().try_for_each(write)
 }
 
-fn snapshot_of(path: &Path) -> PathBuf {
-    path.with_file_name("recent-counts")
+fn overwrite(path: &Path, contents: &[u8]) -> Result<()> {
+    let is_new = !path.exists();
+    let mut file = File::options().write(true).create(true).truncate(false).mode(0o600).open(path)?;
+    file.write_all(contents)?;
+    file.set_len(contents.len() as u64)?;
+    file.sync_data()?;
+    if is_new { sync_folder(path) } else { Ok(()) }
+}
+
+/// They are written in turn, so one is always whole.
+fn snapshots_of(path: &Path) -> [PathBuf; 2] {
+    ["recent-counts", "recent-counts.copy"].map(|name| path.with_file_name(name))
 }
 
 fn add_postings(rows: &mut Vec<Counted>, now: u64) {

@@ -13,7 +13,7 @@ pub const SAMPLE_MS: u64 = 250;
 /// Part of the stored format: a doubling of duration spans 2 to this power of a histogram's buckets.
 pub const HISTOGRAM_BITS: u32 = 5;
 
-/// A worker that is killed loses the counts of this long.
+/// A worker that dies loses the counts of this long, and of two syncs of its disk.
 pub const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(50);
 /// A node that loses its disk loses the counts of this long.
 pub const REPORT_INTERVAL: Duration = Duration::from_secs(3);

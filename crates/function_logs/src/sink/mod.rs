@@ -96,8 +96,7 @@ impl LogSink {
     /// Queues the last life's batches again. If it died, the functions that were printing are told, since their runs may have been cut short.
     fn inherit(&self, Contents { drafts, printed_ms }: Contents) {
         let died_ms = printed_ms.values().max().map_or(0, |last| last + 1);
-        let text =
-            "a worker that ran this function died, so the last lines of its unfinished runs may be missing";
+        let text = "a worker that ran this function died or came back with an old disk, so the last lines of its unfinished runs may be missing";
         // Only a worker that stopped in order has drafts of a function and no time for it.
         let saved = drafts.values().filter(|it| !it.is_reports).map(|it| (it.log, it.function.clone()));
         let mut recovered = BTreeSet::from_iter(saved.filter(|it| !printed_ms.contains_key(it)));
@@ -241,6 +240,6 @@ mod tests {
         let entries = group.take_batches(Instant::now()).flat_map(|batch| batch.entries());
         let messages = entries.flat_map(LogEntry::into_lines).map(|line| line.message);
         let notices = Vec::from_iter(messages.filter(|message| !message.starts_with('x')));
-        assert!(matches!(&notices[..], [notice] if notice.contains("died")), "{notices:?}");
+        assert!(matches!(&notices[..], [notice] if notice.contains("died or came back")), "{notices:?}");
     }
 }

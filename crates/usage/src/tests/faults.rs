@@ -182,6 +182,20 @@ async fn each_run_in_a_snapshot_or_the_spool_counts_once_wherever_lives_end() {
     }
 }
 
+#[test]
+fn a_snapshot_outlasts_a_torn_write_of_either_of_its_files() {
+    for torn in ["recent-counts", "recent-counts.copy"] {
+        let (folder, mut unsent) = (tempfile::tempdir().unwrap(), Unsent::default());
+        let path = folder.path().join("spool");
+        count_run(&mut unsent, &Numbering::random());
+        crate::spool::write_snapshot(&path, Some(unsent.contents())).unwrap();
+
+        std::fs::write(folder.path().join(torn), "torn").unwrap();
+
+        assert_eq!(Unsent::read(&path).unwrap().rows(), 1);
+    }
+}
+
 fn count_run(unsent: &mut Unsent, numbering: &Numbering) {
     Worker::new().ship_one_run().0.remove(0).rows.into_iter().for_each(|(row, proof)| unsent.add(row, proof));
     unsent.number_pending(numbering);
