@@ -84,6 +84,6 @@ The same load, with a deploy for each tenant every two minutes, ran for 65 minut
 
 | Minute | 5 | 10 | 20 | 30 | 40 | 50 | 60 | 65 |
 |---|---|---|---|---|---|---|---|---|
-ROW
+| Anonymous MB | 25, 30 | 29, 34 | 32, 37 | 33, 39 | 35, 40 | 36, 41 | 36, 43 | 36, 44 |
 
-The two grew by 1 and 3 MB in the last 25 minutes, where the first soak's grew by over 1 MB a minute.
+The two grew by 1 and 4 MB in the last 25 minutes, where the first soak's grew by over 1 MB a minute.

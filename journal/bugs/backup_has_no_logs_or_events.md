@@ -5,7 +5,7 @@
 **Showed:** A restored cluster had no lines. That was so even in the old cluster's S3 bucket, since a new cluster has another prefix and key.
 
 **Fix:** A backup copies each shard's chain of segments to its shared folder. A restore seals them again under the same names, so their positions, and with them retentions and deletions, mean what they did.
-If the old prefix still has the shard, that is copied instead, since it goes on after the backup. Both commands say what they lack.
+If the old prefix still has the shard, what follows the backup is copied too, up to any gap or damage. At first its chain replaced the backup's, and a model testing stored data showed that it could lack lines which the backup had. Both commands say what they lack.
 Appending the lines as a migration does would have given them new positions, and brought back deleted ones. Control nodes drop their rules when a restore begins, or they would thin old segments by a catalog that knows none of their groups.
 
 **Test:** `test_a_backup_has_the_logs`, `test_that_cluster_has_the_later_lines_too_and_the_longer_retention`, and `crates/function_logs/src/tests/backups.rs`.

@@ -23,6 +23,6 @@ If the link ends, it appends them itself. They have the worker's own numbers and
 **Cost:** Each printed line crosses the network twice. A function that prints all the time makes a batch every 50 ms in place of every 250 ms, and each counts about 60 bytes towards its quota. A control node holds up to 64 MiB more.
 Throughput was not measured again. It begins at `upgrade finish`.
 
-**What is left** takes a second fault: every control node out of the worker's reach, the loss of the node that has the copy, or an outage of the bucket that outlasts the copy's room (16 MiB, or 1,024 batches of a shard: 50 s of one function that prints all the time, or 4 s of twelve). That room is our choice.
+**What is left** takes a second fault: every control node out of the worker's reach, the loss of the node that has the copy, or an outage of the bucket that outlasts the copy's room (16 MiB, or 32,768 batches: over two minutes of twelve functions that print all the time). That room is our choice. It was first 1,024 batches for each shard, which a model testing stored data used up in 4 s.
 Invokes must go on while the control plane is down, and printing must fail none. So for any amount of room on other machines there is an outage that uses it up, and a run that must then be answered with one copy of its lines.
 `test_an_answered_runs_lines_outlast_its_workers_disk` kills the control nodes first, and is expected to fail. Reports of silent runs are not copied.

@@ -44,8 +44,12 @@ pub struct SavedLogs {
 struct Plan {
     shard: Shard,
     floor: Position,
-    segments: Vec<Segment>,
-    is_from_old_bucket: bool,
+    /// All get it, since a chain ends with its newest holder's last segment.
+    epoch: Position,
+    saved: Vec<Segment>,
+    saved_until: Position,
+    /// From the old bucket. The first may begin earlier.
+    later: Vec<Segment>,
 }
 
 impl LogBackup {
@@ -116,66 +120,79 @@ impl LogBackup {
 
     /// Fails if [`restore`](Self::restore) would lack a file.
     pub async fn check(&self, saved: &SavedLogs, old: &Self) -> Result<()> {
-        let plans = self.plan(saved, old).await?.0.into_iter().filter(|plan| !plan.is_from_old_bucket);
-        plans.flat_map(|plan| plan.segments).try_for_each(|segment| {
+        self.plan(saved, old).await?.0.into_iter().flat_map(|plan| plan.saved).try_for_each(|segment| {
             let checked = self.read(segment)?.check(&old.storage.seal);
             checked.with_context(|| format!("reading {}", self.path_of(segment).display()))
         })
     }
 
-    /// `old` has the saved cluster's key, and its place in this cluster's store. If its logs are still there they are taken
-    /// instead, since they go on after the backup. Returns false if some were left out. If it is cut short, run it again.
+    /// `old` has the saved cluster's key, and its place in this cluster's store, from which come the lines since the backup.
+    /// Returns false if some were left out. If it is cut short, run it again.
     pub async fn restore(&self, saved: &SavedLogs, old: &Self) -> Result<bool> {
-        let (plans, is_whole) = self.plan(saved, old).await?;
-        for Plan { shard, floor, segments, is_from_old_bucket } in plans {
+        let (plans, mut is_whole) = self.plan(saved, old).await?;
+        let (old_seal, seal) = (&old.storage.seal, &self.storage.seal);
+        for Plan { shard, floor, epoch, saved, saved_until, later } in plans {
             let marker = retention::marker(shard, floor);
             if floor > Position::default() && self.storage.bucket.size(&marker).await?.is_none() {
                 self.storage.bucket.put(&marker, Bytes::new()).await?;
             }
             let copy = async |segment| {
-                let whole = if is_from_old_bucket {
-                    old.storage.fetch_whole(segment).await?
-                } else {
-                    self.read(segment)?
-                };
-                let reseal = |whole: Fetched| whole.reseal(&old.storage.seal, &self.storage.seal);
-                // If neither has it whole, it stays as damaged as it was.
-                let Ok(whole) = reseal(whole).or_else(|_| reseal(self.read(segment)?)) else { return Ok(()) };
-                self.storage.put(&whole, true).await.map(drop)
+                self.storage.put(&self.read(segment)?.reseal(old_seal, seal, epoch)?, true).await.map(drop)
             };
-            stream::iter(segments).map(copy).buffer_unordered(COPIES_AT_ONCE).try_collect::<()>().await?;
+            stream::iter(saved).map(copy).buffer_unordered(COPIES_AT_ONCE).try_collect::<()>().await?;
+            for segment in later {
+                let whole = old.storage.fetch_whole(segment).await;
+                match whole.and_then(|it| it.since(old_seal, saved_until)?.reseal(old_seal, seal, epoch)) {
+                    Err(error) if error.is::<Damage>() => {
+                        is_whole = false;
+                        break;
+                    }
+                    whole => _ = self.storage.put(&whole?, true).await?,
+                }
+            }
         }
         Ok(is_whole)
     }
 
-    /// Two chains can't be joined, so a shard that has other segments is left as it is. Also says whether those are all the
-    /// saved cluster's own.
+    /// Two chains can't be joined, so a shard that has other segments is left as it is. Also says whether no line is left out.
     async fn plan(&self, saved: &SavedLogs, old: &Self) -> Result<(Vec<Plan>, bool)> {
-        let (mut plans, mut is_whole) = (Vec::new(), true);
-        let (location, range) =
-            (self.storage.bucket.location(), |it: &Segment| (it.bounds.after, it.bounds.last));
+        let (mut plans, mut is_whole, location) = (Vec::new(), true, self.storage.bucket.location());
         for shard in Shard::all() {
-            let (mut floor, keys) = saved.chains.get(shard.index()).cloned().unwrap_or_default();
+            let (floor, keys) = saved.chains.get(shard.index()).cloned().unwrap_or_default();
             let parse = |key: &String| key.rsplit('/').next().and_then(|name| Segment::parse(shard, name));
-            let mut segments =
-                keys.iter().map(parse).collect::<Option<Vec<_>>>().context("the list of logs is damaged")?;
-            let mut is_from_old_bucket = false;
+            let segments =
+                keys.iter().map(parse).collect::<Option<_>>().context("the list of logs is damaged")?;
+            let (mut chain, mut later) = (Chain { floor, segments, ..Chain::default() }, Vec::new());
             if old.storage.bucket.location() != location {
-                let chain = Chain::choose(&old.storage.list(shard).await?);
-                if !chain.segments.is_empty()
-                    && Some(chain.head()) >= segments.last().map(|it| it.bounds.last)
-                {
-                    (floor, segments, is_from_old_bucket) = (chain.floor, chain.segments, true);
+                let rest = Chain::choose(&old.storage.list(shard).await?);
+                if rest.floor > chain.head() {
+                    chain = Chain { floor: rest.floor, ..Chain::default() };
                 }
+                // A gap would fail reads for good, so the log ends before it.
+                let gap = rest.missing().find(|gap| gap.end > chain.head());
+                is_whole &= gap.is_none();
+                later.extend(rest.since(chain.head()));
+                later.retain(|it: &Segment| gap.as_ref().is_none_or(|gap| it.bounds.last <= gap.start));
             }
-            let listing = self.storage.list(shard).await?;
-            segments.retain(|it| it.bounds.last > listing.expired);
-            let present = HashSet::<_>::from_iter(listing.segments.iter().map(range));
-            if present.is_subset(&segments.iter().map(range).collect()) {
-                segments.retain(|it| !present.contains(&range(it)));
-                plans.push(Plan { shard, floor, segments, is_from_old_bucket });
+            let (listing, saved_until) = (self.storage.list(shard).await?, chain.head());
+            chain.expire(listing.expired);
+            let all = || chain.segments.iter().chain(&later);
+            let present = HashSet::<_>::from_iter(listing.segments.iter().map(|it| it.bounds.last));
+            if present.is_subset(&all().map(|it| it.bounds.last).collect()) {
+                let epoch = all().chain(&listing.segments).map(|it| it.epoch).max().unwrap_or_default();
+                let covered = |it: &Segment| {
+                    let after =
+                        it.bounds.after.max(if it.bounds.last > saved_until { saved_until } else { floor });
+                    listing
+                        .segments
+                        .iter()
+                        .any(|own| own.bounds.after <= after && it.bounds.last <= own.bounds.last)
+                };
+                let [saved, later] =
+                    [chain.segments, later].map(|all| all.into_iter().filter(|it| !covered(it)).collect());
+                plans.push(Plan { shard, floor: chain.floor, epoch, saved, saved_until, later });
             } else {
-                is_whole &= saved.bucket == location || segments.is_empty();
+                is_whole &= saved.bucket == location || all().next().is_none();
             }
         }
         Ok((plans, is_whole))

@@ -198,13 +198,28 @@ impl Fetched {
         self.parts(seal)?.try_for_each(|part| self.unseal(seal, &part).map(drop))
     }
 
-    /// The same whole segment for another cluster. Sealing keeps each part's length, so its name and index stay true.
-    pub fn reseal(&self, old: &Seal, new: &Seal) -> Result<Self> {
-        let mut bytes = Vec::with_capacity(self.bytes.len());
+    /// The same whole segment for another cluster and epoch. Sealing keeps each part's length, so its name and index stay true.
+    pub fn reseal(&self, old: &Seal, new: &Seal, epoch: Position) -> Result<Self> {
+        let (segment, mut bytes) = (Segment { epoch, ..self.segment }, Vec::with_capacity(self.bytes.len()));
         for part in self.parts(old)? {
-            bytes.extend(new.derive(&self.segment.label(part.start)).seal("", self.unseal(old, &part)?));
+            bytes.extend(new.derive(&segment.label(part.start)).seal("", self.unseal(old, &part)?));
         }
-        Ok(Self { bytes: bytes.into(), ..*self })
+        Ok(Self { segment, offset: 0, bytes: bytes.into() })
+    }
+
+    /// A whole segment without what had arrived by `position`.
+    pub fn since(self, seal: &Seal, position: Position) -> Result<Self> {
+        let Segment { shard, bounds, epoch, level, is_thinned, .. } = self.segment;
+        if bounds.after >= position {
+            return Ok(self);
+        }
+        let mut writer = SegmentWriter::new(seal, shard, epoch, position..bounds.last, level);
+        for batch in self.batches(seal)? {
+            Some(batch?).filter(|it| it.position > position).into_iter().for_each(|it| writer.push(it));
+        }
+        let mut rest = writer.finish(&self.decode(seal, &self.segment.ledger_range())?);
+        rest.segment.is_thinned = is_thinned;
+        Ok(rest)
     }
 
     pub fn decode<T: DeserializeOwned>(&self, seal: &Seal, part: &Range<u64>) -> Result<T> {

@@ -73,8 +73,8 @@ pub const REPLICAS_SINCE: ProtocolVersion = ProtocolVersion(11);
 pub const WORKER_REPLICA_BYTES: usize = 16 << 20;
 pub const NODE_REPLICA_BYTES: usize = 64 << 20;
 pub const REPLICATIONS_AT_ONCE: usize = 16;
-/// Each replication closes the open batches, so it pauses for a shard that has so many waiting.
-pub const MAX_REPLICATED_BATCHES: usize = 1024;
+/// Each replication closes the open batches, so it pauses while so many are waiting.
+pub const MAX_REPLICATED_BATCHES: usize = 32_768;
 
 /// Lines reach a worker's write-ahead log within this time, and at once when their run ends.
 pub const WAL_INTERVAL: Duration = Duration::from_millis(20);

@@ -150,7 +150,12 @@ impl Queue {
     /// Gives this life's waiting batches that the replica lacks.
     pub fn close_and_copy_batches(&mut self) -> Vec<(u64, Draft)> {
         let mut copies = Vec::new();
-        for lane in self.lanes.iter_mut().filter(|lane| lane.waiting.drafts.len() < MAX_REPLICATED_BATCHES) {
+        let is_full =
+            self.lanes.iter().map(|lane| lane.waiting.drafts.len()).sum::<usize>() >= MAX_REPLICATED_BATCHES;
+        // A shard that is stuck must not end the copies of the others.
+        let has_room =
+            |lane: &&mut Lane| !is_full || lane.waiting.drafts.len() < MAX_REPLICATED_BATCHES / SHARDS / 4;
+        for lane in self.lanes.iter_mut().filter(has_room) {
             let new = lane.replicated_until.max(lane.confirmed.end)..lane.next_number;
             copies.extend(lane.waiting.drafts.range(new).map(|(number, draft)| (*number, draft.clone())));
             (lane.closed_until, lane.replicated_until) = (lane.next_number, lane.next_number);
@@ -288,6 +293,15 @@ mod tests {
         queue.push(LogId(1), "sample", line(0, "three"), now);
 
         assert_eq!(take(&mut queue, LogId(1), now)[..2], copies);
+    }
+
+    #[test]
+    fn twelve_functions_of_a_shard_are_copied_through_two_minutes_of_an_outage() {
+        let (mut queue, now) = (Queue::new(LINES, 8 << 20), Instant::now());
+        for _flush in 0..120 * 20 {
+            (0..12).for_each(|function| _ = queue.push(LogId(1), &function.to_string(), line(0, "x"), now));
+            assert_eq!(queue.close_and_copy_batches().len(), 12);
+        }
     }
 
     #[test]

@@ -98,3 +98,28 @@ async fn a_damaged_segment_is_named_and_its_restored_log_is_not_called_whole() {
     assert!(matches!(&left_out[..], [key] if damaged.ends_with(key)));
     assert!(page(&new.node(), all()).await.is_err());
 }
+
+#[tokio::test]
+async fn a_restore_takes_from_the_old_bucket_only_what_follows_the_backup_without_a_gap() {
+    let (old, folder, new) =
+        (Cluster::with_lines(&["saved"]).await, tempfile::tempdir().unwrap(), Cluster::new());
+    let node = old.node();
+    old.print(&node, 2, "also saved").await;
+    let (saved, _) = old.backup(&folder, None).save().await.unwrap();
+    let later = Vec::from_iter((0..MERGE_FAN_IN).map(|number| number.to_string()));
+    for text in &later {
+        old.print(&node, 3, text).await;
+    }
+    let holder = node.holder(Shard::of(LOG)).await.unwrap();
+    // The merged segment has lines from both sides of the backup.
+    holder.chain.subscribe().wait_for(|chain| chain.segments[0].level > 0).await.unwrap();
+    old.print(&node, 4, "lost").await;
+    let _hidden = old.hide(old.last_segment(&node).await);
+    old.print(&node, 5, "after the gap").await;
+
+    for _run in 0..2 {
+        assert!(!new.backup(&folder, None).restore(&saved, &old.backup(&folder, None)).await.unwrap());
+    }
+
+    assert_eq!(read(&new.node(), all()).await, [vec!["saved".into(), "also saved".into()], later].concat());
+}
