@@ -1,12 +1,14 @@
 """Mappings keep moving and keep to their limits, and say so when they are held up."""
 
 import json
+import re
 import subprocess
 import threading
 import time
 
 import pytest
 import test_mappings
+import urllib3
 from confluent_kafka.admin import NewPartitions
 from harness import at_once, eventually, zip_of
 from harness.brokers import PLAIN
@@ -174,16 +176,40 @@ def test_a_paused_dispatcher_does_not_run_a_batch_beside_its_repeat(brokers, own
     topic.send([{"n": 0}], producer)
     connect(tenant, topic.source, BatchSize=1)
     eventually(topic.is_drained)
+    successor = cluster.node("dispatcher-1")["metrics"]
+
+    def holds_every_shard():
+        page = urllib3.request("GET", successor).data.decode()
+        return len(re.findall(r"^lanternfish_event_replicas_whole\S* [123]$", page, re.M)) == 8
+
     asks.clear()
+    sent_at = time.monotonic()
     topic.send([{"n": 1, "sleep": 3}, {"n": 2}], producer)
     # By then etcd has confirmed its settings, and it is asking for a lease. It does so for 2 s, which a takeover only just fits in.
     time.sleep(0.15)
     with faults.paused():
         time.sleep(1.7)
     asks.set()
+    is_scene_set = time.monotonic() < sent_at + 2 and any(
+        holds_every_shard() or time.sleep(0.1) for _ in range(20)
+    )
 
     eventually(lambda: topic.is_drained() and 2 in numbers(tenant))
     assert peak(runs(tenant)) == 1
+    if not is_scene_set:
+        pytest.skip("the machine is too slow to take the shard over while the call lasts")
+
+
+def test_a_poller_that_is_always_late_does_not_receive_its_own_message_for_ever(tenant, brokers):
+    queue = brokers.queue(VisibilityTimeout=1)
+    queue.send([{"n": 0, "sleep": 1.5}])
+
+    with brokers.sqs_proxy(lambda operation: operation.endswith("Batch") and time.sleep(1.5)) as access:
+        uuid = connect(tenant, queue.source, **access)
+
+        eventually(lambda: queue.is_drained() or len(numbers(tenant)) > 8)
+        assert queue.is_drained()
+        tenant.client.delete_event_source_mapping(UUID=uuid)
 
 
 def test_a_record_that_always_fails_is_neither_committed_nor_overtaken_until_it_succeeds(tenant, brokers):

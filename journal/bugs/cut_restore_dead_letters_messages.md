@@ -9,6 +9,6 @@ all 20 waiting messages were dead-lettered.
 
 **Fix:** While a restore is under way, a dispatcher takes in no mapping or timer, and starts no event.
 
-**Test:** `test_no_trigger_runs_a_tenant_whose_restore_was_cut_short` in `tests/test_tick_losses.py`.
+**Test:** `test_no_trigger_runs_a_tenant_whose_restore_was_cut_short` in `tests/test_tick_losses.py`. It fails on 0.3.0, whose mapping polls meanwhile.
 
 **Cost:** None.

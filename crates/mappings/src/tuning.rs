@@ -78,6 +78,11 @@ pub const SQS_DEFAULT_CONCURRENCY: u32 = 1250;
 /// A queue's own visibility timeout may be too short to extend in time.
 pub const SQS_MIN_HOLD: Duration = Duration::from_secs(2);
 
+/// Once a message has nearly become visible in our hands, as on a starved machine, messages are hidden for this much longer,
+/// until that has not happened for the second of these.
+pub const SQS_SLACK: Duration = Duration::from_secs(20);
+pub const SQS_SLACK_LASTS: Duration = Duration::from_secs(60);
+
 /// Each takes a connection.
 pub const KAFKA_MAX_PARTITIONS: usize = 256;
 /// As JSON, which is a third larger. One that is too large for a client's invoke runs alone.

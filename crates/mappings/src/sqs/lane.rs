@@ -19,6 +19,7 @@ use crate::poller::Backoff;
 use crate::status::Part;
 use crate::tuning::{
     DRAIN_TIMEOUT, REFRESH_INTERVAL, SQS_LONG_POLL_S, SQS_MAX_RETRY_TIME, SQS_MIN_HOLD, SQS_MIN_RETRY_TIME,
+    SQS_SLACK, SQS_SLACK_LASTS,
 };
 
 /// SQS's limit on the messages of one call.
@@ -144,7 +145,8 @@ impl Lane {
     /// For how long a message is hidden at a time. Over a slow link, much of that passes on its way here.
     fn hold(&self) -> Duration {
         let on_its_way = Duration::from_secs((2 * self.queue.transfer_time.get()).as_secs());
-        self.queue.visibility.get().max(SQS_MIN_HOLD) + on_its_way
+        let is_late = self.queue.late_at.get().is_some_and(|at| at.elapsed() < SQS_SLACK_LASTS);
+        self.queue.visibility.get().max(SQS_MIN_HOLD) + on_its_way + SQS_SLACK * u32::from(is_late)
     }
 
     /// Returns how many messages came, filtered out or not.
@@ -177,6 +179,7 @@ impl Lane {
         if count > 0 {
             queue.note_transfer(self.client.answered_at.elapsed());
             self.filter(messages).await?;
+            self.note_if_late();
         }
         Ok(count)
     }
@@ -268,11 +271,21 @@ impl Lane {
     }
 
     async fn extend(&mut self, time: Duration) {
+        self.note_if_late();
+        let time = time.max(self.hold());
         let (until, handles) =
             (Instant::now() + time, [handles(self.pending.ids()), self.unfiltered.clone()].concat());
         self.is_extended = true;
         if self.change(handles, Change::Hide(time)).await {
+            self.note_if_late();
             self.hidden_until = until;
+        }
+    }
+
+    /// A lane acts when half of the time is left, so it has been held up if there is much less.
+    fn note_if_late(&self) {
+        if self.time_hidden() < SQS_MIN_HOLD / 8 {
+            self.queue.late_at.set(Some(Instant::now()));
         }
     }
 
@@ -409,6 +422,7 @@ impl Delivery for Batch<'_> {
             failed.extend(lane.pending.take(lane.pending.len()));
         }
         lane.change(handles(&succeeded), Change::Delete).await;
+        lane.note_if_late();
         if lane.is_extended && Instant::now() < lane.hidden_until {
             lane.change(handles(&failed), Change::Hide(lane.queue.visibility.get())).await;
         }

@@ -43,6 +43,8 @@ struct Queue {
     wanted_receivers: Cell<u32>,
     /// How long the last answer with messages took, from its first byte to its last.
     transfer_time: Cell<Duration>,
+    /// When a lane was last late to hide or delete its messages.
+    late_at: Cell<Option<Instant>>,
 }
 
 #[derive(Deserialize)]
@@ -95,6 +97,7 @@ async fn open_and_watch(poller: &Rc<Poller>, name: &SqsQueue, orphans: &Rc<Cell<
         receivers: Cell::new(0),
         wanted_receivers: Cell::new(1),
         transfer_time: Cell::default(),
+        late_at: Cell::default(),
     });
     queue.refresh(&mut client).await?;
     // The mapping may have been disabled by a change that this dispatcher has yet to hear of.
