@@ -44,6 +44,11 @@ def test_a_function_from_before_its_accounts_first_role_invokes_nothing_without_
     ensure(tenant.invoke("caller").payload != 200)
 
 
+@known_issue("url_is_public_without_permission")
+def test_the_new_url_of_a_function_with_no_role_is_closed_until_a_permission_opens_it(tenant):
+    ensure(browse("GET", public_url(tenant)).status == 403)
+
+
 @known_issue("plain_http_is_served_by_default")
 def test_an_older_cluster_refuses_plain_http_too(tmp_path):
     file, folder = tmp_path / "cluster.toml", tmp_path / "cluster"

@@ -18,19 +18,36 @@ from test_scarce_worker import cgroup_of
 
 @pytest.fixture
 def cluster(own_cluster):
-    """Its `slow_down` leaves the front-end a fortieth of a core, so that a small flood overloads it on any machine."""
+    """Its `slow_down` leaves the front-end a part of a core, so that as small a part of the flood will do."""
     cgroup = cgroup_of("self", "cpu") / f"slow-{uuid.uuid4().hex}"
     cluster = own_cluster("--workers", 1, "--frontends", 1, "--set=frontend_threads=1", simulated=True)
+
+    def slow_down(quota_us, period_us):
+        (cgroup / "cpu.cfs_period_us").write_text(str(period_us))
+        (cgroup / "cpu.cfs_quota_us").write_text(str(quota_us))
+
     cgroup.mkdir()
     try:
-        (cgroup / "cpu.cfs_period_us").write_text("40000")
-        cluster.slow_down = lambda: (cgroup / "cpu.cfs_quota_us").write_text("1000")
+        cluster.slow_down = slow_down
         (cgroup / "cgroup.procs").write_text(str(cluster.nodes("frontend")[0]["pid"]))
         yield cluster
     finally:
         for pid in (cgroup / "cgroup.procs").read_text().split():
             (cgroup.parent / "cgroup.procs").write_text(pid)
         cgroup.rmdir()
+
+
+def fails_on_slow_cores(bug):
+    """A tenth of a core is to scale, and a fast machine may pass. A fortieth stands for a slow core, and always fails."""
+
+    def case(name, cpu, strict):
+        return pytest.param(
+            cpu, id=name, marks=pytest.mark.xfail(strict=strict, reason=f"journal/bugs/{bug}.md")
+        )
+
+    return pytest.mark.parametrize(
+        "cpu", [case("tenth", (2000, 20_000), False), case("fortieth", (1000, 40_000), True)]
+    )
 
 
 @contextmanager
@@ -68,14 +85,14 @@ def flooding(tenant, endpoint, count):
                 key.fileobj.close()
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/refusals_take_no_turns.md")
-def test_refusing_a_tenant_on_all_the_connections_that_it_may_have_fails_no_neighbour(cluster):
+@fails_on_slow_cores("refusals_take_no_turns")
+def test_refusing_a_tenant_on_all_the_connections_that_it_may_have_fails_no_neighbour(cluster, cpu):
     flooder, neighbour = cluster.new_tenant(1000), cluster.new_tenant()
     for tenant in flooder, neighbour:
         tenant.deploy(Timeout=1)
         eventually(lambda tenant=tenant: tenant.http("POST", INVOKE, {}).status == 200)
 
-    cluster.slow_down()
+    cluster.slow_down(*cpu)
     with flooding(flooder, cluster.endpoints[0], 1700):
         end = time.monotonic() + 8
         while time.monotonic() < end:
@@ -83,8 +100,8 @@ def test_refusing_a_tenant_on_all_the_connections_that_it_may_have_fails_no_neig
             assert (answer.status, answer.data) == (200, b"{}")
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/shared_connection_shares_its_queue.md")
-def test_a_flood_costs_a_tenant_on_the_same_http2_connection_no_invoke(cluster):
+@fails_on_slow_cores("shared_connection_shares_its_queue")
+def test_a_flood_costs_a_tenant_on_the_same_http2_connection_no_invoke(cluster, cpu):
     flooder, neighbour = cluster.new_tenant(1000), cluster.new_tenant()
     for tenant in flooder, neighbour:
         tenant.deploy()
@@ -95,7 +112,7 @@ def test_a_flood_costs_a_tenant_on_the_same_http2_connection_no_invoke(cluster):
         client.start(flood)
     last, client.socket = client.start(neighbour.sign("POST", INVOKE)), connection
 
-    cluster.slow_down()
+    cluster.slow_down(*cpu)
     connection.sendall(burst)
 
     while not last.ended:

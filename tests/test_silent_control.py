@@ -54,7 +54,7 @@ def test_a_change_ends_soon_when_only_control_has_lost_its_connection(own_cluste
             began = time.monotonic()
             answer = tenant.http("PUT", "/2015-03-31/functions/sample/configuration", {"Timeout": 9})
 
-            assert answer.status == 500 and time.monotonic() - began < 14
+            assert answer.status == 500 and time.monotonic() - began < 8
         finally:
             cluster.down()
 

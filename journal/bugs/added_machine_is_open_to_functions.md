@@ -17,4 +17,7 @@ The sweep now leaves the loopback alone.
 
 **Test:** `tests/test_added_machines.py`, and `test_a_withdrawal_leaves_a_functions_calls_to_the_platform_alone`. Pollers and pulls have no test of their own.
 
-**Cost:** Every outbound connection waits for one question to the worker, which [took 0.16 ms](../private-networks.md), and waits while the worker is paused.
+**Cost:** Every outbound connection waits for one question to the worker, which [added 0.16 ms](../private-networks.md) in one busy run, and waits while the worker is paused.
+So a stall of the worker may now hold up any sandbox that has connected, and [excuses its timeouts](busy_worker_hides_a_timeout.md) as `OutcomeUnknown`.
+
+A poller's connection that was open before the machine joined is not ended.

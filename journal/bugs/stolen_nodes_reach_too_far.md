@@ -42,6 +42,7 @@ tenants' keys and secrets. Replacing the seal key in place would also mean writi
 **Tried:** Every node was given a certificate that expired within a minute. Invokes went on afterwards, over the links that were open. Then a worker was restarted: it never became ready, and invokes got 503. `authority replace` had not finished three minutes later.
 So an expiry shows nothing when it passes, and turns the next ordinary restart into an outage.
 
-**No fix is possible.** If renewal needs the operator, a cluster that is left alone dies like that. If it does not, a node renews with what it has on its disk, and so does whoever has a copy. Only the operator knows that there was a theft, and replacing the authority is how they say so.
+**An expiry alone gains nothing.** If renewal needs the operator, a cluster that is left alone dies like that. If it does not, a node renews with what it has on its disk, and so does whoever has a copy. Only the operator knows that there was a theft, and replacing the authority is how they say so.
+Control nodes could renew short certificates for all but the nodes that the operator has shut out. That would make shutting one out cheaper, but would put a signing key on running nodes, and make a long outage of control stop every restart. It was not built.
 
 **Test:** The last three in `tests/test_known_security_issues.py`, expected to fail.

@@ -18,6 +18,6 @@ Refusing those functions was weighed. But most invoke nothing, and a deploy key 
 
 ## What is left
 
-A function whose account had no role when it was created may invoke all of that account's functions, until it is given one. No fix can both close that and keep what is deployed running: which functions a handler calls is decided
+A function whose account had no role when it was created may invoke all of that account's functions, until it is given one. So may one that a control node of 0.3.0 created. No fix can both close that and keep what is deployed running: which functions a handler calls is decided
 by its code and its payloads, so no smaller right can be worked out for it. Closing it with the account's first role would let `CreateRole` stop functions that have nothing to do with that role.
 `test_a_function_from_before_its_accounts_first_role_invokes_nothing_without_one` is expected to fail.
