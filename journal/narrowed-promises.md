@@ -8,10 +8,10 @@
 |---|---|
 | P14, P81, P82 | The words had only been dropped |
 | P3, P7, P21, P84: the assumptions are gone | No. Stopped clocks and stopped front-ends are known issues |
-| P53, "creep" | No. A control node's memory |
+| P53, "creep" | Yes, since [a control node's memory](allocator.md) levels off |
 | P74, any running invoke | No. A tenant over its share can lose runs |
 | P75, a function's own seeds | No, with SnapStart |
-| P79, a tenth of a second | No. A worker that loses its disk loses about 0.5 s |
+| P79, a tenth of a second | With one fault. [A control node holds a copy](bugs/unsent_lines_go_with_their_worker.md) |
 
 | Kept | What users gain |
 |---|---|
@@ -42,4 +42,4 @@ The same model found 19 places where two documents disagreed. No promise was rew
 | `zone retire` "at once" (P85) | It frees the slots as it returns, and first waits out P84's 25 s, which keeps P3 |
 | `resume` "loses nothing" (P65) | Nothing that was accepted. A suspension refuses ticks as it refuses events |
 | Logs "in order" (P80) | A read is. A follower gets a late line late, since the other choices are to drop it or to hold all lines back |
-| 429 for a front-end's memory (P6); a mapping's change (P21); 255 interruptions (P36); records over 1 MiB (P37); a large deploy with a hung bucket (P88) | The promises say more than the product does. They are listed as having a known issue |
+| 429 for a front-end's memory (P6); a mapping's change (P21); 255 interruptions (P36); records over 1 MiB (P37); a large deploy with a hung bucket (P88) | The promises said more than the product did, and the product was changed |
