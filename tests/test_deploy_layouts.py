@@ -279,7 +279,13 @@ def test_a_typescript_project_that_is_split_means_the_same(tenant, cli, folder, 
 
 def test_a_package_whose_files_are_all_ignored_is_refused(tenant, cli, folder):
     cli("init")
-    write(folder / "common", {"pyproject.toml": SETUPTOOLS.format("common"), "common/__init__.py": ""})
+    write(
+        folder / "common",
+        {
+            "pyproject.toml": SETUPTOOLS.format("common") + 'scripts.tax = "common:main"',
+            "common/__init__.py": "",
+        },
+    )
     write(folder, {"requirements.txt": "./common", ".lanternfishignore": "common/"})
 
     assert "every file of the package common is ignored" in refusal(tenant, folder)

@@ -8,6 +8,8 @@
 
 **Fix:** What leaves a package is named, and a package of which nothing would be left is refused. A `!` pattern includes from a folder only if it spells that folder out. Old builds are not searched, and of equal sources any that is ignored decides.
 
+**Left:** If a build writes a module elsewhere, and an ignored file of the same name and bytes lies among the sources, the module is left out too. It is named, and `!` includes it. Build tools copy sources to the same place, so the two can't be told apart there.
+
 **Test:** `test_deploy_layouts.py::test_a_package_whose_files_are_all_ignored_is_refused`, and new cases in the tests of those fixes.
 
 **Cost:** Such a project must write `/common/`.

@@ -50,7 +50,8 @@ pub fn remove(
                 return Ok(false);
             }
         }
-        is_any_left = true;
+        // A script or a compiled module has no source of its name.
+        is_any_left |= best.is_some();
         Ok(true)
     })?;
     ensure!(
