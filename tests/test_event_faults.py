@@ -66,7 +66,18 @@ def flip_a_bit_in_every_message(disk):
         file.write_bytes(file.read_bytes().replace(b"mail", b"mbil").replace(b"index.py", b"index.qy"))
 
 
-@pytest.mark.parametrize("damage", [flip_a_bit_in_every_file, flip_a_bit_in_every_message])
+def flip_a_bit_in_a_subjects_length(disk):
+    """The server's checksum does not cover it."""
+    for file in disk.glob("jetstream/*/streams/EVENTS_*/msgs/*.blk"):
+        content = file.read_bytes()
+        file.write_bytes(
+            content.replace(b"\x0b\0event.", b"\x2b\0event.").replace(b"\x0d\0event.", b"\x2d\0event.")
+        )
+
+
+@pytest.mark.parametrize(
+    "damage", [flip_a_bit_in_every_file, flip_a_bit_in_every_message, flip_a_bit_in_a_subjects_length]
+)
 def test_every_disk_is_damaged_in_turn_and_repaired(scene, damage):
     scene.send()
 

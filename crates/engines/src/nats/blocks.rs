@@ -13,6 +13,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use highway::{HighwayHash, HighwayHasher, Key};
 use jetstream::config::stream_names;
+use jetstream::shard::{Purpose, Shard};
 use ring::digest::{SHA256, digest};
 use rustix::fs::OFlags;
 use rustix::io::Errno;
@@ -31,6 +32,8 @@ const ALIGNMENT: usize = 4096;
 pub(super) struct Block {
     pub path: PathBuf,
     key: Key,
+    /// Those of an event stream.
+    subjects: Vec<String>,
 }
 
 /// A record whose checksum is right.
@@ -69,11 +72,14 @@ pub(super) fn blocks(data_dir: &Path, stream: &str) -> io::Result<Vec<Block>> {
     let mut numbers: Vec<u32> =
         names.iter().filter_map(|name| name.strip_suffix(".blk")?.parse().ok()).collect();
     numbers.sort_unstable();
+    let shard = Shard::all().filter(|shard| shard.stream() == stream);
+    let subjects: Vec<_> =
+        shard.flat_map(|it| [Purpose::Add, Purpose::Drain].map(|to| it.subject(to))).collect();
     let block = |number| {
         let key = digest(&SHA256, format!("{stream}-{number}").as_bytes());
         let words = key.as_ref().as_chunks().0;
         let key = Key(std::array::from_fn(|index| u64::from_le_bytes(words[index])));
-        Block { path: dir.join(format!("{number}.blk")), key }
+        Block { path: dir.join(format!("{number}.blk")), key, subjects: subjects.clone() }
     };
     Ok(numbers.into_iter().map(block).collect())
 }
@@ -136,7 +142,12 @@ impl Block {
     fn sequence_if_sound(&self, record: &[u8]) -> Option<u64> {
         let (header, rest) = record.split_first_chunk::<HEADER_BYTES>()?;
         let (rest, checksum) = rest.split_last_chunk()?;
-        let (subject, rest) = rest.split_at_checked(u16::from_le_bytes(*header.last_chunk()?).into())?;
+        let subject_length = usize::from(u16::from_le_bytes(*header.last_chunk()?));
+        // The checksum does not cover that length. With a wrong one, a client gets bytes of the payload in a header.
+        if self.subjects.iter().any(|it| rest.starts_with(it.as_bytes()) && it.len() != subject_length) {
+            return None;
+        }
+        let (subject, rest) = rest.split_at_checked(subject_length)?;
         let has_headers = u32::from_le_bytes(*header.first_chunk()?) & HAS_HEADERS != 0;
         let mut hasher = HighwayHasher::new(self.key);
         for part in [&header[4..20], subject, rest.get(if has_headers { 4 } else { 0 }..)?] {
