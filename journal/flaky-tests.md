@@ -249,7 +249,7 @@ The starved owner's failed once: no bid for a hand-over came within 60 s. That i
 
 | Test | Cause | Since then |
 |---|---|---|
-| The starved owner's | The test paused etcd, and then demanded a bid. But a node that has noticed an outage of etcd rightly makes none. It notices after 3 to 4 s, and finding the owner starved and passing a trial take 2.3 s. One stall lost that race for good | If the nodes notice before any bid, the outage ends and another begins. A bid must still be made in an outage, and no invoke may fail in any |
+| The starved owner's | The test paused etcd, and then demanded a bid. But a node that has noticed an outage of etcd rightly makes none. It notices after 3 to 4 s, and finding the owner starved and passing a trial take 2.3 s. One stall lost that race for good | If the nodes notice before any bid, the outage ends and another begins, three at most. A bid must still be made in an outage, and no invoke may fail in any |
 | Exactly the limit runs; provisioned sandboxes | [A stalled worker was given up too soon](bugs/brief_stall_gives_cold_start_or_503.md) | Fixed in the system, for stalls of up to 3 s and 1 s. The tests are unchanged |
 | `test_a_tenants_busy_sandboxes_do_not_starve_the_building_of_its_next` | Its spinners went on to starve the function's init, which is not what it is about | They stop once the sandbox is built, within the same timeout, and it demands 200 again |
 | The lab's `stale-host` | | A missing lease is an error again, whoever is owner |

@@ -28,7 +28,7 @@ def test_a_starved_owner_keeps_serving_while_etcd_is_down_and_then_hands_its_par
                 load.goes_on()
                 return bids(cluster) or starvation.close()
 
-        eventually(bid_is_made_in_an_outage, within=120)
+        assert any(bid_is_made_in_an_outage() for _ in range(3))
         eventually(lambda: owners(cluster) not in ([owner], [None]))
         load.goes_on()
 

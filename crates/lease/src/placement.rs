@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use model::{
@@ -438,9 +439,25 @@ impl Placement {
         self.owners().filter(|owner| owner.is_serving(now)).find_map(|owner| owner.running(tenant))
     }
 
-    /// Whether a tenant's key has been revoked, if this node grants the tenant's leases.
-    pub fn is_revoked(&self, tenant: TenantId, key: &model::Seen, now: Time) -> Option<bool> {
-        self.owners().filter(|owner| owner.is_serving(now)).find_map(|owner| owner.is_revoked(tenant, key))
+    /// Whether a tenant's key has been revoked, if this node grants the tenant's leases. While that waits for a witness, ask again.
+    pub fn is_revoked(
+        &mut self,
+        tenant: TenantId,
+        key: &model::Seen,
+        arrived: Time,
+        now: Time,
+        out: &mut Vec<Effect>,
+    ) -> Poll<Option<bool>> {
+        for partition in (0..self.config.partitions).map(PartitionId) {
+            if let Some((owner, mut context)) =
+                self.owner(partition, now, out).filter(|(owner, _)| owner.is_serving(now))
+                && let Some(is_revoked) = owner.is_revoked(tenant, key)
+            {
+                let may_answer = !owner.needs_witness() || owner.has_witness_for(arrived, &mut context);
+                return if may_answer { Poll::Ready(Some(is_revoked)) } else { Poll::Pending };
+            }
+        }
+        Poll::Ready(None)
     }
 
     /// What a tenant's functions may reach, if this node grants the tenant's leases.

@@ -322,3 +322,20 @@ fn a_node_in_a_drained_zone_takes_a_partition_only_if_no_other_can() {
     region.nodes[1].balancer.begin_stopping();
     assert_eq!(region.run(5.0).owners(), [2; 4]);
 }
+
+#[test]
+#[should_panic = "it looks idle"]
+fn an_owner_whose_hypervisor_takes_half_of_its_cpu_sees_that_it_is_starved() {
+    let mut reading = ThreadReading { now: Time(0), cpu_time: Duration::ZERO, sleeps: 0 };
+    let mut meter = StallMeter::new(reading);
+
+    // Its work takes nine tenths of each tick, of which it runs for half. It sleeps for the rest.
+    let sample = std::iter::repeat_with(|| {
+        (reading.now, reading.sleeps) = (reading.now + OWNER_TICK, reading.sleeps + 1);
+        reading.cpu_time += OWNER_TICK * 9 / 20;
+        meter.tick(reading, true)
+    });
+
+    let stalled_percent = sample.flatten().next().unwrap().stalled_percent;
+    assert!(stalled_percent >= lease::tuning::STARVED_PERCENT, "it looks idle");
+}

@@ -1,6 +1,8 @@
 //! One task for each link, which feeds what it hears to the node.
 
 use std::rc::Rc;
+use std::task::Poll;
+use std::time::Duration;
 
 use futures::FutureExt;
 use lease::CallerId;
@@ -8,6 +10,8 @@ use lease::time::PLACEMENT_LINK_SILENCE;
 use model::{HostId, PartitionId, Topology};
 use protocol::*;
 use rustc_hash::FxHashMap;
+use tokio::task::spawn_local;
+use tokio::time::sleep;
 use wire::{Limits, Stream};
 
 use crate::links::{Input, Links};
@@ -16,6 +20,7 @@ use crate::node::Node;
 use crate::tuning::MAX_READ_IN_A_ROW;
 
 const LIMITS: Limits = Limits { max_buffered_bytes: 32 << 20, silence: PLACEMENT_LINK_SILENCE };
+const WITNESS_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 pub async fn caller(links: &Links, topology: &Topology, stream: Stream) {
     let zone = topology.nodes.iter().find(|it| it.name == stream.peer().name).and_then(model::Node::zone_id);
@@ -133,11 +138,20 @@ pub async fn control(node: Rc<Node>, stream: Stream) {
                 }
             }
             Query::CheckKey { ticket, tenant, key } => {
-                if let Some(is_revoked) =
-                    node.step(|placement, now, _| placement.is_revoked(tenant, &key, now))
-                {
-                    sender.send(&Answer::KeyChecked { ticket, is_revoked });
-                }
+                let (node, sender, arrived) = (node.clone(), sender.clone(), wire::now());
+                spawn_local(async move {
+                    loop {
+                        match node
+                            .step(|placement, now, out| placement.is_revoked(tenant, &key, arrived, now, out))
+                        {
+                            Poll::Ready(Some(is_revoked)) => {
+                                return sender.send(&Answer::KeyChecked { ticket, is_revoked });
+                            }
+                            Poll::Ready(None) => return,
+                            Poll::Pending => sleep(WITNESS_POLL_INTERVAL).await,
+                        }
+                    }
+                });
             }
             Query::TakeOver { partition, epoch, node: heir } => {
                 let heir = if sender.version() >= model::ProtocolVersion(11) { node.id } else { heir };

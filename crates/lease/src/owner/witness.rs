@@ -72,11 +72,17 @@ impl Owner {
 
     /// The next request that may be answered now.
     pub fn take_witnessed(&mut self, context: &mut Context) -> Option<Unwitnessed> {
-        if Some(self.witnesses.waiting.front()?.arrived) <= self.witnessed() {
-            return self.witnesses.waiting.pop_front();
+        let arrived = self.witnesses.waiting.front()?.arrived;
+        self.has_witness_for(arrived, context).then(|| self.witnesses.waiting.pop_front())?
+    }
+
+    /// If not, one is asked.
+    pub fn has_witness_for(&mut self, arrived: Time, context: &mut Context) -> bool {
+        let has_witness = Some(arrived) <= self.witnessed();
+        if !has_witness {
+            self.ask_witnesses(context);
         }
-        self.ask_witnesses(context);
-        None
+        has_witness
     }
 
     /// A host that follows us has seen this stamp of ours, and its clock has then been compared with ours.
