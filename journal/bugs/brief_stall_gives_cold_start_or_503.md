@@ -21,5 +21,6 @@ Nothing knows how long a run will take, so the waits were cut. Two more stories 
 
 **Cost:** When a worker is lost, invokes that its provisioned sandboxes would have served begin their cold starts up to a second later. A 503 for a vanished host's slots comes after up to 3 s.
 Both waits come out of the handler's time. One that needs over 97% of its timeout, or over 90% after a wait for slots, can end as `OutcomeUnknown`.
+`an_invoke_is_never_begun_too_late_for_its_handler`, in `known_issues.rs`, is expected to fail.
 
 **The rest.** A longer silence can't be told from a lost worker, whose slots may or may not be in use. So some stall always gets the 503 that P5 allows.

@@ -1,6 +1,6 @@
 # An owner that is frozen with its clock can answer from old configuration
 
-Fixed for the pause of one machine. Open if two are paused together, and wake cut off from the rest.
+Fixed for invokes, events and keys after the pause of one machine. Open for its workers' private networks, and if two are paused together, and wake cut off from the rest.
 
 **Showed:** In the simulator. An owner's machine is frozen for 5 s, and its successor acknowledges a new version. After the thaw an invoke runs the
 old one. That needs a front-end and a worker that have not heard of the successor either, and lasts until one of the three does, for at most 2 s.
@@ -37,7 +37,7 @@ Thinking this through showed a hole in the first fix. A freeze of 0.4 s is enoug
 A cheaper form was thought through: only a front-end on the owner's machine needs a witness, since any other could send its own clock. That takes a second way of reading clocks, and still a witness for each new link.
 
 **Cost:** In a cluster of several machines every lease takes one or two more round trips, from the owner to its nearest worker on another machine. One question covers all requests that have arrived. If that worker stalls, leases wait 10 ms for another.
-If there is no other, each waits for etcd until that worker is back: a model testing invokes measured 35 ms, against 5.
+If there is no other, each waits for etcd until that worker is back: a model testing invokes measured 35 ms, against 5, and up to 430 ms on a busy machine.
 This was not timed on real machines. A cluster on one machine asks no witness, and neither does one whose upgrade from 0.3.0 is unfinished.
 
 **The rest.** A machine is known by its address. If the witness was frozen too, as when one hypervisor pauses both or containers on one machine have addresses of their own, it shows nothing. Both must also wake cut off from etcd and every other host.

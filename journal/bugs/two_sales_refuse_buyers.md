@@ -17,5 +17,6 @@ Fixed, as far as runs can show.
 | Shared, at a load that fell to 48 | 20,000 | 883 | 0.3%, with 429 | 0.8 s |
 
 So 4,000 files, which give 940 seats, are enough. The sale that failed never had a third of those running. It lacked CPU, which is [starvation](starved_machine_fails_invokes.md).
+The last row most likely did too, by less: its median buyer waited 0.8 s, holding a slot, and a limit is only a little over twice the peak.
 
 **Test:** `a_sale_that_fills_the_seats_waits_out_a_burst_but_not_a_flood`, and the tests with 1,024 files in `tests/test_scarce_worker.py`.

@@ -70,3 +70,15 @@ fn the_slot_of_a_vanished_host_is_free_within_seconds() {
     world.wait(secs(5));
     assert_eq!(world.try_to_buy(), Ok(Success));
 }
+
+#[test]
+#[should_panic = "it was cut short"]
+fn an_invoke_is_never_begun_too_late_for_its_handler() {
+    let mut world = World::selling(workers(3), 1, 30);
+    let first = world.buy(ms(500));
+    world.inflict(Fault::Pause(world.worker_of(first), ms(2500)));
+
+    let second = world.buy(secs(28));
+
+    assert!(matches!(world.outcome(second), Ok(Success) | Err(_)), "it was cut short");
+}
