@@ -12,7 +12,7 @@ Fixed for a stall that held nothing up. Open for a stall at the deadline itself.
 | "had not answered by the deadline" | The worker's verdict has 45 ms to reach the front-end, less the time that the invoke took the other way | 4 | 1, by chance |
 
 **Fix:** A stall counts only up to the last time that the worker had to send the run's event or read its output. All stalls still count if the run has begun a reply, has opened its first file in `/tmp`, if its sandbox has ever
-called the platform, or if the guard stalled too. The last tells a pause of the whole machine, so the guard now leaves a pulse in its table.
+called the platform or asked the worker about an address, or if the guard stalled too. The last tells a pause of the whole machine, so the guard now leaves a pulse in its table.
 
 **Test:** `test_a_stall_of_the_worker_that_held_nothing_up_does_not_hide_a_timeout`, and `test_a_stall_that_may_have_held_the_run_up_excuses_its_timeout` for the other side.
 
