@@ -40,6 +40,11 @@ def pytest_runtestloop(session):
         return (yield)
 
 
+def pytest_collection_modifyitems(items):
+    """These take minutes, and by their name they would begin when the other processes have nothing left to do."""
+    items.sort(key=lambda item: item.path.name != "test_upgrades.py")
+
+
 def pytest_runtest_logreport(report):
     """pytest prints failures only at its end, which a run that is cut short never reaches."""
     if report.failed and "PYTEST_XDIST_WORKER" not in os.environ:

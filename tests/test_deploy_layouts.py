@@ -192,7 +192,7 @@ def test_typescript_modules_and_packages_run_in_the_order_of_their_imports(tenan
         "env.ts": running("env", "import { Type } from 'orm';", "let it: Type"),
         "models.ts": "export * from './row'",
         "row.ts": running("row", "import 'orm'; import './seat';", "export type Row = string"),
-        "seat.ts": running("seat", "import './row';"),
+        "seat.ts": running("seat", "import './env';"),
         "late.ts": running("late", "import './env';", "export const n = 7"),
     }
     deploy_typescript(tenant, folder, files)
@@ -261,8 +261,38 @@ def test_dependencies_that_would_be_read_wrongly_are_refused(tenant, cli, folder
             },
             "prod",
         ),
+        (
+            "import './env'; import 'settings'; export const result = (await import('./old.cjs')).n",
+            {"old.cjs": "exports.n = 3"},
+            3,
+        ),
+        (
+            "import './env'; import 'settings'; import { result } from './a'",
+            {
+                "a.ts": "import './b'; export { result } from './seat'",
+                "b.ts": "import './a'; process.env.SEAT = 'A1'",
+                "seat.ts": "export const result = process.env.SEAT",
+            },
+            "A1",
+        ),
+        pytest.param(
+            "import './env'; import './a'; import { db as result } from 'settings'",
+            {"a.ts": "import './b'", "b.ts": "import './a'"},
+            "prod",
+            marks=pytest.mark.xfail(
+                strict=True, reason="journal/bugs/typescript_module_imports_run_out_of_order.md"
+            ),
+        ),
     ],
-    ids=["in_one_go", "through_a_barrel", "imported_later", "shared_by_later_imports"],
+    ids=[
+        "in_one_go",
+        "through_a_barrel",
+        "imported_later",
+        "shared_by_later_imports",
+        "common_js",
+        "cycle",
+        "beside_a_cycle",
+    ],
 )
 def test_a_typescript_project_that_is_split_means_the_same(tenant, cli, folder, handler, files, due):
     package = {"name": "settings", "version": "1.0.0", "type": "module"}

@@ -10,4 +10,4 @@
 
 **Test:** `test_deploy_layouts.py::test_a_typescript_function_can_be_sent_as_text_and_choose_a_file_by_its_whole_name`.
 
-**Cost:** A source map's columns are off on a line that names a function.
+**Cost:** A source map's columns are off on a line that names a function. The helper's call is also replaced where it stands in a user's string.

@@ -8,6 +8,8 @@
 
 **Fix:** The imports are static, and every module that `import()` names gets its own. A module that passes on a package's names gets no part.
 
+The same model then broke that with a cycle and a computed import, whose modules ran in another order, and with `import()` of CommonJS, which lost its names. Such projects are no longer split.
+
 **Test:** `test_deploy_layouts.py::test_a_typescript_project_that_is_split_means_the_same`.
 
 **Cost:** None.

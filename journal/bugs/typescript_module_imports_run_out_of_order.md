@@ -15,8 +15,9 @@
 | Turn each `import` of a package into `await import()` | It loses live bindings, and the error for a name that a package lacks |
 | Compile each file alone | Imports without extensions, `paths` and re-exported types would all need rewriting |
 
-**Left:** A cycle of modules is one part, so the packages that it imports still load before its first line. A module that has `export * from` a package runs just before its first importer.
+**Left:** A project stays one bundle, whose packages load first, if it has a cycle of modules, a computed import, or an `import()` of CommonJS or of a module with `export * from` a package. Splitting those was built, and changed other things. Compiling each file alone is still to be tried.
+In a split project, a module with such an `export *` runs just before its first importer.
 
-**Test:** `test_deploy_layouts.py::test_typescript_modules_and_packages_run_in_the_order_of_their_imports`.
+**Test:** `test_deploy_layouts.py::test_typescript_modules_and_packages_run_in_the_order_of_their_imports`. The case `beside_a_cycle` of `test_a_typescript_project_that_is_split_means_the_same` is expected to fail.
 
 **Cost:** A second run of esbuild, and up to two files to load for each module. Neither was timed.

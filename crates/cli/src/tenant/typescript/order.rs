@@ -31,6 +31,7 @@ pub struct Report {
 pub struct Module {
     imports: Vec<Import>,
     entry_point: Option<String>,
+    format: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -53,7 +54,8 @@ enum Step<'a> {
 pub struct Order<'a>(Vec<(&'a str, Vec<Step<'a>>)>);
 
 impl<'a> Order<'a> {
-    /// `None` if the whole bundle has the right order.
+    /// `None` if the whole bundle has the right order, or if parts would change more than they mend: with a cycle, a computed
+    /// import, or an `import()` of a module whose names are known only as it runs.
     pub fn of(bundle: &'a str, report: &'a Report) -> Option<Self> {
         let handler = report.outputs.values().find_map(|output| output.entry_point.as_deref())?;
         // The report also lists imports that were only for types. The bundle has the others, under each module's name.
@@ -68,22 +70,28 @@ impl<'a> Order<'a> {
         }
         let walk = |first| {
             let mut walk =
-                Walk { report, packages: packages.clone(), reaches: HashMap::new(), order: Vec::new() };
-            walk.visit(first);
+                Walk { report, packages: packages.clone(), has_finished: HashMap::new(), order: Vec::new() };
+            walk.visit(first)?;
             walk.order.pop();
-            walk
+            Some(walk)
         };
-        let Walk { order, packages: later, .. } = walk(handler);
+        let Walk { order, packages: later, .. } = walk(handler)?;
         if later.is_empty() && order.is_sorted_by_key(|step| matches!(step, Step::Module(_))) {
             return None;
         }
         let imports = report.inputs.values().flat_map(|module| &module.imports);
         let later = imports.filter(|it| it.kind == "dynamic-import" && !it.external && it.path != handler);
-        let later: BTreeSet<_> =
-            later.map(|import| &*import.path).filter(|it| report.inputs.contains_key(*it)).collect();
+        let later: BTreeSet<_> = later.map(|import| &*import.path).collect();
+        let has_no_names = |module: &&str| {
+            barrels.contains(module)
+                || report.inputs.get(*module).is_none_or(|it| it.format.as_deref() == Some("cjs"))
+        };
+        if bundle.contains("__glob({") || later.iter().any(has_no_names) {
+            return None;
+        }
         let has_part = |step: &Step| !matches!(step, Step::Module(module) if barrels.contains(module));
-        let steps = |first| (first, walk(first).order.into_iter().filter(has_part).collect());
-        Some(Self([handler].into_iter().chain(later).map(steps).collect()))
+        let steps = |first| Some((first, walk(first)?.order.into_iter().filter(has_part).collect()));
+        [handler].into_iter().chain(later).map(steps).collect::<Option<_>>().map(Self)
     }
 
     /// Puts the handler's part in the bundle's place, and the others beside it.
@@ -121,42 +129,36 @@ impl<'a> Order<'a> {
     }
 }
 
-/// Finds the order in which Node would finish modules and packages. Of a cycle it lists only the module by which that is
-/// entered, since importing another first would turn the cycle round.
+/// Finds the order in which Node would finish modules and packages.
 struct Walk<'a> {
     report: &'a Report,
     /// Each module with each package that it loads, unless another has done so.
     packages: HashSet<(&'a str, &'a str)>,
-    /// The earliest unfinished module that each leads back to, numbered as they were begun.
-    reaches: HashMap<&'a str, usize>,
+    has_finished: HashMap<&'a str, bool>,
     order: Vec<Step<'a>>,
 }
 
 impl<'a> Walk<'a> {
-    /// Returns the modules whose cycle is still open.
-    fn visit(&mut self, module: &'a str) -> Vec<&'a str> {
-        let (number, mut open) = (self.reaches.len(), vec![module]);
-        self.reaches.insert(module, number);
-        let imports = self.report.inputs.get(module).into_iter().flat_map(|it| &it.imports);
+    /// `None` if it meets a cycle.
+    fn visit(&mut self, module: &'a str) -> Option<()> {
+        if let Some(has_finished) = self.has_finished.get(module) {
+            return has_finished.then_some(());
+        }
+        self.has_finished.insert(module, false);
         // Data has attributes, and runs nothing.
+        let imports = self.report.inputs.get(module)?.imports.iter();
         for import in imports.filter(|it| it.kind == "import-statement" && it.with.is_empty()) {
             let path = &*import.path;
             if !import.external {
-                if !self.reaches.contains_key(path) {
-                    open.extend(self.visit(path));
-                }
-                self.reaches.insert(module, self.reaches[module].min(self.reaches[path]));
+                self.visit(path)?;
             } else if self.packages.contains(&(module, path)) {
                 self.packages.retain(|(_, package)| *package != path);
                 self.order.push(Step::Package(path));
             }
         }
-        if self.reaches[module] == number {
-            self.reaches.extend(open.drain(..).map(|member| (member, usize::MAX)));
-            // A table for a computed import is no file.
-            self.order.extend(self.report.inputs.contains_key(module).then_some(Step::Module(module)));
-        }
-        open
+        self.has_finished.insert(module, true);
+        self.order.push(Step::Module(module));
+        Some(())
     }
 }
 
