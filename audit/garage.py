@@ -66,7 +66,9 @@ class Garage:
             with faults.recorded(f"bucket node {fault}", []):
                 with self.failing(fault, [node]):
                     time.sleep(random.uniform(3, 12))
-                self.heal(give_up_s=max(4 * REPAIR_S, end - time.time()))
+                # Only a lost disk needs every other copy to be whole, and a kill is followed by a pause.
+                if fault != "kill":
+                    self.heal(give_up_s=max(4 * REPAIR_S, end - time.time()))
 
     @contextlib.contextmanager
     def failing(self, fault: str, nodes: Sequence[int]) -> Iterator[None]:

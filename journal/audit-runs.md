@@ -367,13 +367,26 @@ The wait after a real timeout is tested by the handler's own clock, in `tests/te
 | No calm check tried to open the link-local range, or showed that NATS answers a role that may ask | Both do again |
 | The checks of descriptors allow four for each sandbox in use, not three, and one open copy of each live cgroup's figures | Kept. The worker holds those by design, and a second copy or a removed cgroup's still counts. No other check of e917dc1 is lost or eased, but those listed here and `retries_wait` |
 | Control's port admits workers and control nodes | As documented. Only `tests/test_log_links.py` checks what they can do there |
-| After two failed runs, the audit waits for Garage to heal, and shortens its timeouts | Kept. The first gives one bad disk at a time, as for NATS. Operators are told to do both |
+| After two failed runs, the audit waits for Garage to heal, and shortens its timeouts | Kept in part: [see below](#two-checks-that-stay-eased) |
 | `test_network.py` waits 5 s for a withdrawal that races a move | It gave 60 s more before it asked for the refusal, which is now due at the documented 5 s |
 | `only_a_lapsed_run_is_destroyed` lets a run of 40 s die | Weaker than in 0.1.0, and as strict as P49. It requires that a run of 19.9 s and idle sandboxes survive |
 | `a_stopped_worker_keeps_a_slot` pauses later, and `stay-in-the-spread` has another mutant | As strict. `a_paused_worker_is_fenced` has the early pause. These three were judged by reading |
 | The simulation's judge excuses a sandbox that an owner stops as surplus | It was looser than P134, and [now counts for itself](booked-capacity.md#surplus-sandboxes) |
 
 A paused Garage node once [broke `logs_outlast_a_store`](bucket.md#figures). Reads now [wait for late lines](logs-in-the-bucket.md#late-lines), and the check is unchanged.
+
+### Two checks that stay eased
+
+**Garage's healing.** P89 says that data is as safe as the bucket. Garage confirms a write once two nodes have it, and reads from any two. If one node has missed a write and another's disk is then emptied, those two
+answer that the object does not exist, and no client can know better. So with no repair just before and after an emptied disk, the old audit demanded more than the bucket gives. No repair is needed between a kill and a pause,
+and that wait has been taken out again. No audit has run since.
+
+**Garage's timeouts** are settings of the store, which [the manual](../docs/bucket.md) gives to operators. With its defaults, one hung node can stall calls to the two others for minutes, so that no endpoint answers. The old audit
+then measured an outage of the whole bucket, in which P89 lets new lines wait. None of the audit's own limits was changed.
+
+**A run of 40 s with no owner.** In that story a host hears no owner for 30 s. It sees exactly the same when it is cut off with its zone, and then P84 gives its slots away within 25 s, and P3 needs its runs to have ended by then.
+So the old check contradicts P84, and restoring it would need lost zones to hold their slots for up to 15 minutes again. [Freeing them without ending the runs was tried](bugs/vanished_host_holds_its_slots.md), and ran two under a limit of one.
+Asking the surviving placement nodes would not help: without etcd they can't know that no other has become the owner.
 
 ### Promises that are narrower than in 0.1.0
 

@@ -10,12 +10,13 @@ import pytest
 import test_mappings
 import urllib3
 from confluent_kafka.admin import NewPartitions
-from harness import at_once, eventually, zip_of
+from harness import at_once, eventually, run, zip_of
 from harness.brokers import PLAIN
 from harness.events import runs
 from harness.relay import relay
 from harness.triggers import DispatcherFaults, tenant_of_each_dispatcher, triggers
 from test_mappings import connect, last_result, numbers, set_up, until_problem
+from test_slow_link_to_worker import limit_link_to_worker, runs_within
 
 pytestmark = pytest.mark.xdist_group("mapping-progress")
 
@@ -210,6 +211,22 @@ def test_a_poller_that_is_always_late_does_not_receive_its_own_message_for_ever(
         eventually(lambda: queue.is_drained() or len(numbers(tenant)) > 8)
         assert queue.is_drained()
         tenant.client.delete_event_source_mapping(UUID=uuid)
+
+
+def test_a_batch_that_takes_far_longer_than_its_timeout_to_reach_a_worker_is_run(brokers, own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1, "--dispatchers", 1)
+    tenant, topic = set_up(cluster.new_tenant()), brokers.topic(partitions=1)
+    tenant.deploy("quick", code=zip_of({"index.py": "def handler(*_): pass"}), Timeout=1)
+    eventually(lambda: "FunctionError" not in tenant.invoke("quick").response)
+    runs_before = cluster.metric("worker", "lanternfish_worker_runs_total")
+    topic.send([{"pad": "x" * 750_000}])
+    limit_link_to_worker(cluster, "1mbit")
+    try:
+        tenant.client.create_event_source_mapping(FunctionName="quick", **topic.source)
+
+        assert runs_within(tenant, runs_before, 3_000_000)
+    finally:
+        run("tc", "qdisc", "del", "dev", "lo", "root")
 
 
 def test_a_record_that_always_fails_is_neither_committed_nor_overtaken_until_it_succeeds(tenant, brokers):

@@ -35,4 +35,5 @@ It was sent again without end, since the worker dropped it a second after the re
 | The worker keeps it until 3 s after it has arrived, and the dispatcher remembers that | 3 MB sent, and no run. The second run waited 2 s behind the payload, and was given up as interrupted |
 | The second run also waits until a ping from behind the payload has been answered | It ran after 8.5 s, with 1.04 MB sent |
 
-The test is `test_an_event_that_takes_far_longer_than_its_timeout_to_arrive_is_run`. A payload is known by its place in memory. So a mapping's batch, which is put together anew for each try, does not gain from this.
+The test is `test_an_event_that_takes_far_longer_than_its_timeout_to_arrive_is_run`. A payload is known by its place in memory. So a mapping keeps its batch's event from one try to the next, which
+`test_a_batch_that_takes_far_longer_than_its_timeout_to_reach_a_worker_is_run` shows.

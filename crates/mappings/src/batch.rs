@@ -21,12 +21,14 @@ pub struct Pending<T> {
     records: VecDeque<(T, usize)>,
     /// A comma follows each record.
     json: BytesMut,
+    /// Of so many records. A worker that has had these bytes is not sent them again, which it knows by their address.
+    event: Option<(Bytes, usize)>,
     pub held: Held,
 }
 
 impl<T> Pending<T> {
     pub fn new(held: Held) -> Self {
-        Self { records: VecDeque::new(), json: BytesMut::new(), held }
+        Self { records: VecDeque::new(), json: BytesMut::new(), event: None, held }
     }
 
     pub fn push(&mut self, id: T, json: &str) {
@@ -57,7 +59,7 @@ impl<T> Pending<T> {
     }
 
     /// As many of the first records as one run may have, as a list between `before` and `after`, and how many those are.
-    pub fn event(&self, mapping: &Mapping, before: &str, after: &str) -> (Bytes, usize) {
+    pub fn event(&mut self, mapping: &Mapping, before: &str, after: &str) -> (Bytes, usize) {
         let (mut bytes, mut count) = (0, 0);
         for (_, length) in self.records.iter().take(mapping.batch_size as usize) {
             if count > 0 && bytes + length > MAX_RECORDS_BYTES {
@@ -66,7 +68,9 @@ impl<T> Pending<T> {
             (bytes, count) = (bytes + length, count + 1);
         }
         let list = &self.json[..bytes.saturating_sub(1)];
-        ([before.as_bytes(), b"[", list, b"]", after.as_bytes()].concat().into(), count)
+        let new = || ([before.as_bytes(), b"[", list, b"]", after.as_bytes()].concat().into(), count);
+        self.event.take_if(|(_, made_of)| *made_of != count);
+        self.event.get_or_insert_with(new).clone()
     }
 
     pub fn take(&mut self, count: usize) -> Vec<T> {
@@ -91,8 +95,9 @@ impl<T> Pending<T> {
         Some(first)
     }
 
-    /// Twice, for the event that is made of them.
+    /// After any change. Twice, for the event that is made of them.
     fn account(&mut self) {
+        self.event = None;
         self.held.set(2 * self.json.len() + self.len() * RECORD_OVERHEAD_BYTES);
     }
 }
