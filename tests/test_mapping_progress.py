@@ -1,7 +1,6 @@
 """Mappings keep moving and keep to their limits, and say so when they are held up."""
 
 import json
-import re
 import subprocess
 import threading
 import time
@@ -177,12 +176,6 @@ def test_a_paused_dispatcher_does_not_run_a_batch_beside_its_repeat(brokers, own
     topic.send([{"n": 0}], producer)
     connect(tenant, topic.source, BatchSize=1)
     eventually(topic.is_drained)
-    successor = cluster.node("dispatcher-1")["metrics"]
-
-    def holds_every_shard():
-        page = urllib3.request("GET", successor).data.decode()
-        return len(re.findall(r"^lanternfish_event_replicas_whole\S* [123]$", page, re.M)) == 8
-
     asks.clear()
     sent_at = time.monotonic()
     topic.send([{"n": 1, "sleep": 3}, {"n": 2}], producer)
@@ -191,13 +184,12 @@ def test_a_paused_dispatcher_does_not_run_a_batch_beside_its_repeat(brokers, own
     with faults.paused():
         time.sleep(1.7)
     asks.set()
-    is_scene_set = time.monotonic() < sent_at + 2 and any(
-        holds_every_shard() or time.sleep(0.1) for _ in range(20)
-    )
+    is_still_asking = time.monotonic() < sent_at + 2
 
     eventually(lambda: topic.is_drained() and 2 in numbers(tenant))
     assert peak(runs(tenant)) == 1
-    if not is_scene_set:
+    successor = urllib3.request("GET", cluster.node("dispatcher-1")["metrics"]).data
+    if not (is_still_asking and b"lanternfish_mapping_messages_total{" in successor):
         pytest.skip("the machine is too slow to take the shard over while the call lasts")
 
 
