@@ -20,6 +20,7 @@ A node now expects the resend of every append that it did not store, and the seq
 A read can wait those 3 s for a worker that has died.
 
 That model's script still got one short read in 18. By reading, an append that a second control node had taken could wait there for longer than the first expected it. The second now offers it to the first again every 1.5 s.
-Only that script tests this.
+It still got one. A second node that had stored the waiting append waited for the lines behind it, which went to the first node as that came back. So a read that a later node has served is offered to the earlier ones again.
+Only that script tests these two.
 
 A token from before a missing segment could also be given back unchanged for ever, if none of the lines up to the gap were its own. It now moves to the gap, and gets 503 (`a_token_from_before_a_missing_segment_is_not_given_back_for_ever`).

@@ -188,9 +188,17 @@ impl Node {
                     }
                 }
             };
-            tokio::select! {
-                reply = store.serve(&request, &payload) => reply,
-                stored = offer_again, if matches!(request, Request::Append { .. }) => stored,
+            if matches!(request, Request::Append { .. }) {
+                return tokio::select! {
+                    reply = store.serve(&request, &payload) => reply,
+                    stored = offer_again => stored,
+                };
+            }
+            let reply = store.serve(&request, &payload).await;
+            // An earlier node that has come back meanwhile gets the workers' next lines, so this one may have waited in vain.
+            match router.call(&request, &payload).await {
+                Reply::Unavailable => reply,
+                earlier => earlier,
             }
         });
         AbortOnDropHandle::new(task).await.unwrap_or(Reply::Unavailable)
