@@ -6,8 +6,8 @@ from contextlib import suppress
 from signal import SIGCONT, SIGSTOP
 
 import pytest
-from harness import eventually
-from harness.bucket import bucket_down
+from harness import INVOKE, eventually
+from harness.bucket import bucket_down, stored_zips
 from harness.etcd import SMALL
 from test_backup import back_up_and_stop, follow
 from test_history import totals
@@ -185,3 +185,16 @@ def test_a_backup_has_the_queued_events(own_cluster, tmp_path):
     tenant.invoke(event={"text": "later", "bursts": 10}, InvocationType="Event")
     eventually(lambda: printed(tenant).count("later") >= 10)
     check("queued" in printed(tenant))
+
+
+@expected_to_fail("damaged_code_is_found_too_late")
+def test_one_machines_bucket_has_a_second_copy_of_code(own_cluster):
+    cluster = own_cluster(*SMALL)
+    cluster.cli("node", "stop", "worker-0")
+    (tenant := cluster.new_tenant()).deploy(runtime="nodejs22.x")
+    (file,) = stored_zips(cluster)
+    file.write_bytes(file.read_bytes()[::-1])
+    cluster.cli("node", "start", "worker-0")
+    cluster.until_serving()
+
+    check(tenant.http("POST", INVOKE, {}).status == 200)

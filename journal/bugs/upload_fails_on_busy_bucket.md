@@ -11,6 +11,7 @@
 **Cost:** A deploy to a slow bucket waits longer for its 503.
 
 A folder is watched in the same way (`nor_for_a_folder_that_does`). One that answers lookups and takes no write keeps its total time, since a probe that wrote would wait behind a slow disk's large writes.
+Its test, `nor_for_a_folder_that_answers_lookups_and_takes_no_write`, is expected to fail.
 
 **Not ours:** How fast Garage refills an emptied node is Garage's setting, which `docs/bucket.md` gives.
 

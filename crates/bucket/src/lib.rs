@@ -450,6 +450,19 @@ mod tests {
         assert!(matches!(hung.put("key", vec![0; 40 << 20].into()).await, Err(Error::Timeout(_))));
     }
 
+    /// Expected to fail: see `journal/bugs/upload_fails_on_busy_bucket.md`.
+    #[tokio::test]
+    #[should_panic(expected = "it waits")]
+    async fn nor_for_a_folder_that_answers_lookups_and_takes_no_write() {
+        let ((_, store), folder) = (slow_bucket(60), tempfile::tempdir().unwrap());
+        let frozen = Bucket::new(Arc::new([store as _]), Some(folder.path().into()), "folder".into());
+
+        let write =
+            timeout(MAX_SILENCE + Duration::from_secs(2), frozen.put("key", vec![0; 40 << 20].into()));
+
+        assert!(write.await.is_ok(), "it waits");
+    }
+
     #[tokio::test]
     async fn a_write_whose_call_was_given_up_can_be_waited_for() {
         let (bucket, _) = slow_bucket(2);
