@@ -16,6 +16,6 @@ rows are only added until a shipment is made, so an older copy makes some of the
 **Still open:** A worker that loses its disk loses 3 s, and a front-end its last refusals. Readers are warned. `test_an_answered_run_is_counted_though_its_worker_is_lost` is expected to fail.
 
 - Copying the open rows to a control node, as [lines are](unsent_lines_go_with_their_worker.md), counts wrongly. If the worker was only cut off, the copy takes the ID first, and the ledger refuses the larger batch. Closed batches every 50 ms would make sixty times the rows.
-- A model that checked this saw a way round that: keep the copy until the worker's next life, or its retirement, shows that no larger batch can come. It is left to try.
+- A model that checked this saw a way round that: keep the copy until the worker's next life, or its retirement, shows that no larger batch can come. It was not built. A copy of all open rows every 50 ms is up to sixty times today's traffic, so it would have to send only what has changed.
 - Front-ends were left out because a tenant's made-up names are bounded for each interval, and a sixtieth of the interval would let in sixty times as many.
 - While the control plane is down, the argument for lines holds here too. That test is such a case.

@@ -24,3 +24,6 @@ It still got one. A second node that had stored the waiting append waited for th
 Only that script tests these two.
 
 A token from before a missing segment could also be given back unchanged for ever, if none of the lines up to the gap were its own. It now moves to the gap, and gets 503 (`a_token_from_before_a_missing_segment_is_not_given_back_for_ever`).
+
+A model testing stored data found that a holder which was paused during an outage answered at once on its return, since only the other node expected the resends. A node that finds it was paused now holds reads for 2 s
+(`a_node_that_was_paused_gives_workers_time_to_come_back_before_it_reads`). One that was only cut off from a worker does not know, like one that never hears it.

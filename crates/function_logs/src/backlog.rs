@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -65,8 +66,8 @@ impl Backlog {
         Some(Pending { backlog: self, number, queue, is_full, is_stored: false })
     }
 
-    pub fn expect_resends(&self) {
-        self.state.send_modify(|state| state.resent_by = Some(Instant::now() + RESEND_TIME));
+    pub fn expect_resends(&self, within: Duration) {
+        self.state.send_modify(|state| state.resent_by = state.resent_by.max(Some(Instant::now() + within)));
     }
 
     /// For a read of the lines up to `until_ms`. Returns at once unless the node is behind with any that are so old. They may be
@@ -114,7 +115,7 @@ impl Drop for Pending<'_> {
                 let earlier_ms =
                     state.resent_by.filter(|by| now < *by).map(|_| state.held_back_ms).filter(|ms| *ms > 0);
                 state.held_back_ms = arrival.first_ms.min(earlier_ms.unwrap_or(u64::MAX));
-                state.resent_by = Some(now + RESEND_TIME);
+                state.resent_by = state.resent_by.max(Some(now + RESEND_TIME));
             }
         });
     }
@@ -122,8 +123,6 @@ impl Drop for Pending<'_> {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use model::LogId;
 
     use super::*;

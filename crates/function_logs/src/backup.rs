@@ -62,7 +62,7 @@ impl LogBackup {
         Self { storage, folder: folder.into() }
     }
 
-    /// Copies the segments that the folder lacks. Also returns the keys of those that were left out because they are damaged.
+    /// Copies the segments that the folder lacks. Also returns the keys of those that were left out because they are damaged or lost.
     pub async fn save(&self) -> Result<(SavedLogs, Vec<String>)> {
         let (mut chains, mut left_out) = (Vec::new(), Vec::new());
         for shard in Shard::all() {
@@ -70,6 +70,8 @@ impl LogBackup {
             let keys = chain.segments.iter().map(Segment::key);
             chains.push((chain.floor, keys.filter(|key| !damaged.contains(key)).collect()));
             left_out.extend(damaged);
+            let lost = chain.gaps().filter(|end| *end > self.storage.horizon());
+            left_out.extend(lost.map(|end| format!("{}/{end}", shard.segments())));
         }
         File::open(&self.folder)?.sync_all()?;
         Ok((SavedLogs { bucket: self.storage.bucket.location().into(), chains }, left_out))

@@ -77,7 +77,7 @@ impl Holder {
         let (appender, _) = appender.write(Vec::new(), false).await?;
         metrics::counter!("lanternfish_log_takeovers_total").increment(1);
         if head > Position::default() {
-            holder.storage.backlogs[shard.index()].expect_resends();
+            holder.storage.backlogs[shard.index()].expect_resends(RESEND_TIME);
         }
         holder.spawn(appender.run(queue));
         Ok(holder)

@@ -93,6 +93,7 @@ impl LogService {
         runtime.spawn(
             Rulebook { storage: storage.clone(), mirror: mirror.clone(), limits_of, rules }.keep_current(),
         );
+        runtime.spawn(storage.clone().watch_for_pauses());
         runtime.spawn(keep_shards_held(node.clone()));
         runtime.spawn(keep_announcing(node.clone(), mirror, LastLeases::new(&config.topology, ask_owners)));
         let (migrated, is_migrated) = watch::channel(false);

@@ -1,8 +1,8 @@
 //! Segments and claims in the bucket, and what all of a node's shards share.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -13,6 +13,7 @@ use model::{LogId, Settings};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tokio::sync::{Semaphore, watch};
+use tokio::time::Instant;
 use wire::report_failure;
 
 use crate::backlog::Backlog;
@@ -23,7 +24,8 @@ use crate::retention;
 use crate::segment::{Fetched, Index, Segment};
 use crate::shard::{Position, Shard, parse_numbers};
 use crate::tuning::{
-    FETCHED_BYTES, INDEX_CACHE_BYTES, MERGES_AT_ONCE, RETRY_INTERVAL, SCANS_AT_ONCE, SHARDS,
+    FETCHED_BYTES, INDEX_CACHE_BYTES, LINK_SILENCE, MERGES_AT_ONCE, RELINK_TIME, RETRY_INTERVAL,
+    SCANS_AT_ONCE, SHARDS,
 };
 
 /// The cluster's time of day in milliseconds, which no single machine's clock decides.
@@ -40,6 +42,8 @@ pub struct Storage {
     pub clock: Clock,
     pub heads: Heads,
     pub backlogs: [Backlog; SHARDS],
+    /// When this node last ran, once it [watches](Self::watch_for_pauses) that.
+    awake_at: Mutex<Option<Instant>>,
     pub is_tenants: IsTenants,
     pub rules: RulesOf,
     pub retention: Duration,
@@ -89,6 +93,7 @@ impl Storage {
             retention: Duration::from_hours(settings.log_retention_hours.into()),
             bytes_per_day: settings.log_mb_per_day.saturating_mul(1 << 20),
             backlogs: Default::default(),
+            awake_at: Mutex::default(),
             past_horizons: Default::default(),
             is_cut_off: watch::Sender::new(false),
             merges: Semaphore::new(MERGES_AT_ONCE),
@@ -97,6 +102,23 @@ impl Storage {
             fetched_bytes: Semaphore::new(FETCHED_BYTES as usize),
             indexes: Cache::with_weighter(1000, INDEX_CACHE_BYTES, IndexWeight),
         })
+    }
+
+    pub async fn watch_for_pauses(self: Arc<Self>) {
+        *self.awake_at.lock().expect("nothing panics while it is held") = Some(Instant::now());
+        loop {
+            tokio::time::sleep(LINK_SILENCE / 8).await;
+            self.notice_pause();
+        }
+    }
+
+    /// A node that was paused has missed the appends that could not be stored elsewhere meanwhile.
+    pub fn notice_pause(&self) {
+        if let Some(awake_at) = &mut *self.awake_at.lock().expect("nothing panics while it is held")
+            && std::mem::replace(awake_at, Instant::now()).elapsed() >= LINK_SILENCE
+        {
+            self.backlogs.iter().for_each(|backlog| backlog.expect_resends(RELINK_TIME));
+        }
     }
 
     /// What was stored up to here is past the cluster's retention.

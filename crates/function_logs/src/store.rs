@@ -44,6 +44,7 @@ impl Store {
                 return Reply::Failed(error.to_string());
             }
         };
+        self.storage.notice_pause();
         let mut pending = self.storage.backlogs[shard.index()].begin_append(&batches);
         let reply = self.serve_shard(shard, request, &batches).await;
         pending.iter_mut().for_each(|it| it.is_stored = matches!(reply, Reply::Stored(..)));

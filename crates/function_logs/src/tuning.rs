@@ -62,6 +62,8 @@ pub const HEADS_SAVE_INTERVAL: Duration = Duration::from_millis(100);
 pub const SLOW_APPEND: Duration = Duration::from_millis(900);
 /// Workers that were kept waiting send their lines within this time.
 pub const RESEND_TIME: Duration = Duration::from_millis(350);
+/// Workers whose links to a node broke while it was paused are back within this time.
+pub const RELINK_TIME: Duration = Duration::from_secs(2);
 /// An append that failed, or that has a sequel, is expected for this long. Its worker may have died, or have gone to another node.
 pub const EXPECT_APPEND_FOR: Duration = Duration::from_secs(3);
 /// A new read waits no longer for a holder that is behind.

@@ -64,7 +64,7 @@ impl Backup {
             );
         }
         for key in logs_left_out {
-            say!("Warning: {key} is damaged in the bucket, so the backup's logs lack its lines.");
+            say!("Warning: {key} is damaged or lost in the bucket, so the backup's logs lack its lines.");
         }
         say!(
             "A backup has no queued events{}.",

@@ -97,6 +97,8 @@ async fn a_damaged_segment_is_named_and_its_restored_log_is_not_called_whole() {
 
     assert!(matches!(&left_out[..], [key] if damaged.ends_with(key)));
     assert!(page(&new.node(), all()).await.is_err());
+    std::fs::remove_file(damaged).unwrap();
+    assert_eq!(old.backup(&folder, None).save().await.unwrap().1.len(), 1);
 }
 
 #[tokio::test]

@@ -115,3 +115,20 @@ async fn an_expiry_whose_marker_was_refused_is_no_loss_under_a_longer_retention(
 
     assert_eq!(read(&restarted, all()).await, ["new"]);
 }
+
+#[tokio::test]
+async fn a_node_that_was_paused_gives_workers_time_to_come_back_before_it_reads() {
+    let cluster = Cluster::new();
+    let node = cluster.node();
+    cluster.print(&node, 1, "before").await;
+    tokio::spawn(node.storage.clone().watch_for_pauses());
+    tokio::task::yield_now().await;
+
+    std::thread::sleep(crate::tuning::LINK_SILENCE);
+    let resend = async {
+        tokio::time::sleep(crate::tuning::RELINK_TIME / 4).await;
+        cluster.print(&node, 2, "held back").await
+    };
+
+    assert_eq!(tokio::join!(read(&node, all()), resend).0, ["before", "held back"]);
+}
