@@ -50,6 +50,8 @@ struct Plan {
     saved_until: Position,
     /// From the old bucket. The first may begin earlier.
     later: Vec<Segment>,
+    /// The old cluster has erased all up to here, which is no gap.
+    later_from: Position,
 }
 
 impl LogBackup {
@@ -133,7 +135,7 @@ impl LogBackup {
     pub async fn restore(&self, saved: &SavedLogs, old: &Self) -> Result<bool> {
         let (plans, mut is_whole) = self.plan(saved, old).await?;
         let (old_seal, seal) = (&old.storage.seal, &self.storage.seal);
-        for Plan { shard, floor, epoch, saved, saved_until, later } in plans {
+        for Plan { shard, floor, epoch, saved, saved_until, later, later_from } in plans {
             let marker = retention::marker(shard, floor);
             if floor > Position::default() && self.storage.bucket.size(&marker).await?.is_none() {
                 self.storage.bucket.put(&marker, Bytes::new()).await?;
@@ -143,8 +145,9 @@ impl LogBackup {
             };
             stream::iter(saved).map(copy).buffer_unordered(COPIES_AT_ONCE).try_collect::<()>().await?;
             for segment in later {
-                let whole = old.storage.fetch_whole(segment).await;
-                match whole.and_then(|it| it.since(old_seal, saved_until)?.reseal(old_seal, seal, epoch)) {
+                let (whole, after) = (old.storage.fetch_whole(segment).await, segment.bounds.after);
+                let after = if after <= saved_until.max(later_from) { saved_until } else { after };
+                match whole.and_then(|it| it.since(old_seal, after)?.reseal(old_seal, seal, epoch)) {
                     Err(error) if error.is::<Damage>() => {
                         is_whole = false;
                         break;
@@ -165,9 +168,11 @@ impl LogBackup {
             let segments =
                 keys.iter().map(parse).collect::<Option<_>>().context("the list of logs is damaged")?;
             let (mut chain, mut later) = (Chain { floor, segments, ..Chain::default() }, Vec::new());
+            let mut later_from = Position::default();
             if old.storage.bucket.location() != location {
                 let rest = Chain::choose(&old.storage.list(shard).await?);
-                if rest.floor > chain.head() {
+                later_from = rest.floor;
+                if rest.floor > chain.head() && chain.segments.is_empty() {
                     chain = Chain { floor: rest.floor, ..Chain::default() };
                 }
                 // A gap would fail reads for good, so the log ends before it.
@@ -192,7 +197,7 @@ impl LogBackup {
                 };
                 let [saved, later] =
                     [chain.segments, later].map(|all| all.into_iter().filter(|it| !covered(it)).collect());
-                plans.push(Plan { shard, floor: chain.floor, epoch, saved, saved_until, later });
+                plans.push(Plan { shard, floor: chain.floor, epoch, saved, saved_until, later, later_from });
             } else {
                 is_whole &= saved.bucket == location || all().next().is_none();
             }

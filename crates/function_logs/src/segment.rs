@@ -207,10 +207,10 @@ impl Fetched {
         Ok(Self { segment, offset: 0, bytes: bytes.into() })
     }
 
-    /// A whole segment without what had arrived by `position`.
+    /// A whole segment that follows `position` instead, without what had arrived by then.
     pub fn since(self, seal: &Seal, position: Position) -> Result<Self> {
         let Segment { shard, bounds, epoch, level, is_thinned, .. } = self.segment;
-        if bounds.after >= position {
+        if bounds.after == position {
             return Ok(self);
         }
         let mut writer = SegmentWriter::new(seal, shard, epoch, position..bounds.last, level);

@@ -125,3 +125,21 @@ async fn a_restore_takes_from_the_old_bucket_only_what_follows_the_backup_withou
 
     assert_eq!(read(&new.node(), all()).await, [vec!["saved".into(), "also saved".into()], later].concat());
 }
+
+#[tokio::test]
+async fn and_keeps_the_backups_lines_though_the_old_cluster_has_erased_those_between() {
+    let (old, folder, mut new) =
+        (Cluster::with_lines(&["saved"]).await, tempfile::tempdir().unwrap(), Cluster::new());
+    let (saved, _) = old.backup(&folder, None).save().await.unwrap();
+    old.print(&old.node(), 2, "expired").await;
+    old.skip(8 * DAY_MS);
+    new.skip(8 * DAY_MS + HOUR_MS);
+    new.settings.log_retention_hours *= 2;
+    let node = old.node();
+    old.print(&node, 3, "later").await;
+    retention::expire(&node.storage, Shard::of(LOG)).await.unwrap();
+
+    assert!(new.backup(&folder, None).restore(&saved, &old.backup(&folder, None)).await.unwrap());
+
+    assert_eq!(read(&new.node(), all()).await, ["saved", "later"]);
+}
