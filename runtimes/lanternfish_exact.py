@@ -36,7 +36,7 @@ def begin(adapters: dict[str, Callable[[Any], None]], context_fields: dict[str, 
         adapters.clear()
         deferred.restore()
         native.make_constants_immortal(gc.get_objects())
-        native.freeze_heap(gc)
+        native.freeze_heap()
         for function in gc.collect, gc.get_objects, gc.get_referrers:
             native.intercept(function, unfreeze, True)
         return (
@@ -52,6 +52,7 @@ def begin(adapters: dict[str, Callable[[Any], None]], context_fields: dict[str, 
     # These would see the stand-ins run.
     for function in sys.settrace, sys.setprofile, sys.addaudithook:
         native.intercept(function, fork_for_tracer)
+    native.intercept(gc.freeze, fork_for_freeze)
     adapters.update(deferred.ADAPTERS | probes.ADAPTERS, logging=deferred_logs.adapt)
     adapters[deferred_numpy.MODULE] = deferred_numpy.adapt
     native.begin(before_fork, after_fork)
@@ -65,9 +66,15 @@ def fork_for_tracer(module: object, function: object) -> object:
     return NotImplemented
 
 
+def fork_for_freeze(module: object) -> object:
+    """What the function freezes could not be told from what the fork does."""
+    fork("calls gc.freeze")
+    return NotImplemented
+
+
 def unfreeze(module: object, *arguments: object, **keywords: object) -> object:
     """A function that asks the collector about its objects must find those of the import too."""
-    gc.unfreeze()
+    native.unfreeze_heap()
     return NotImplemented
 
 

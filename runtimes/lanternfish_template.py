@@ -50,7 +50,7 @@ def serve(flush_output):
         return ALSO.join(with_advice(reasons)).encode(errors="replace")
     connections.finish()
     native.make_code_immortal(gc.get_objects())
-    native.freeze_heap(gc)
+    native.freeze_heap()
 
     event_loop, wakeup_fd = current_event_loop(), _signal.set_wakeup_fd(-1)
     flush_output()

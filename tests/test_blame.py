@@ -361,6 +361,25 @@ def test_a_function_that_kills_its_own_runtime_is_blamed_however_it_does_that(cl
             assert answer.error["errorType"] == "Runtime.ExitError", (kind, way)
 
 
+SIGNALS_UNDER_A_TIMER = """
+import ctypes, signal, threading
+signal.signal(signal.SIGALRM, lambda *_: None), signal.pthread_sigmask(signal.SIG_BLOCK, [15])
+signal.setitimer(signal.ITIMER_REAL, 0.0005, 0.0005)
+process = os.pidfd_open(os.getpid())
+for _ in range(1000):
+    os.kill(os.getpid(), 15), signal.raise_signal(15), signal.pidfd_send_signal(process, 15)
+    signal.pthread_kill(threading.get_ident(), 15)
+    assert ctypes.CDLL("libc.so.6").sigqueue(os.getpid(), 15, 0) == 0
+signal.setitimer(signal.ITIMER_REAL, 0)
+"""
+
+
+def test_a_signal_interrupts_no_call_that_sends_one(cluster):
+    assert (
+        deploy(cluster.new_tenant(), Timeout=100).invoke(event={"then": SIGNALS_UNDER_A_TIMER}).result == "x"
+    )
+
+
 def test_a_forged_exit_is_an_invalid_response(cluster):
     """The worker once took it for the end of init, and let the code run on while it waited to hear how."""
     tenant = deploy(cluster.new_tenant())

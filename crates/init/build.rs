@@ -53,6 +53,7 @@ const PRELOAD: &[&str] = &[
     "native/preload_java.c",
     "native/preload_machine.c",
     "native/preload_records.c",
+    "native/preload_signals.c",
 ];
 /// Each library's file name in `OUT_DIR`, and its sources in `runtimes/`.
 const LIBRARIES: &[(&str, &[&[&str]])] = &[

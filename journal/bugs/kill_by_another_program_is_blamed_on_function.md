@@ -31,7 +31,7 @@ Fixed for `SIGKILL` and `SIGTERM`, with [some exceptions](#the-rest).
 **Fix:** The filter shows init every call that could send `SIGKILL` or `SIGTERM`: the six that send signals, `timer_create` with an event, and in a family `PR_SET_PDEATHSIG`. It refuses those signals as a child's to its parent. Init notes the call and lets it through.
 If the runtime dies of one, init has seen no such call from the sandbox or its template, and the runtime had no limit on CPU time, then init exits with a code that the worker takes for a kill of init. The tenant can't forge that.
 
-**A bug in the fix:** The preloaded library's `timer_create` took glibc's oldest version of it before 2.36, so timers crashed programs in older images. A model testing real projects found it. The test of glibc 2.17 now sets a timer.
+**Two bugs in the fix:** The library at first repeated only some of those calls, so `pthread_kill` could fail with `EINTR` (`test_a_signal_interrupts_no_call_that_sends_one`). `prctl` still can. And its `timer_create` took glibc's oldest version of it before 2.36, so timers crashed programs in older images. A model testing real projects found both. The test of glibc 2.17 now sets a timer.
 
 **Test:** `test_a_kill_of_the_runtime_alone_by_another_program_is_not_the_functions_error` and `test_a_function_that_kills_its_own_runtime_is_blamed_however_it_does_that`.
 

@@ -13,7 +13,7 @@
 | An import that kept `multiprocessing`'s key got plain `bytes` | Only built-in types can be deferred, so reading the key ends the sharing |
 | `os.killpg(os.getpgrp(), ...)` worked in a clone, and not in a fresh process, which was in init's group, 1 | A fresh runtime is forked by a process that starts a session and exits, as a clone is. A first try gave it only a group. It then held three pid numbers, and the test of a tenant's half of them got 16,413 of 16,384 |
 | `/proc/self/environ` had `LANTERNFISH_TEMPLATE`, and the template's log stream | The mode comes on a descriptor, and a clone overwrites the stream's name in place |
-| Python collected cycles among shared objects only after `gc.collect()` | The first full collection includes them again. The callback is in C: in Python it would run signals' handlers, and the collector would swallow their exceptions |
+| Python collected cycles among shared objects only after `gc.collect()` | The first full collection includes them again. The callback is in C: in Python it would run signals' handlers, and the collector would swallow their exceptions. At first that also undid a function's own `gc.freeze()`, which now ends the sharing and is left alone |
 | `Date.now`, `setTimeout`, `fs.statSync` and some twenty others were proxies | They were only places to fork at, and are gone |
 | A package's `a.b = function () {}` had no name in a trace | V8 drops that name when it compiles eagerly. Modules are now compiled lazily, as in a fresh process, and before the fork the debugger is asked for their possible breakpoints, which compiles the rest |
 | A Node handler failed if it threw after calling back. Before Node 24, Lambda takes its first answer | The error is logged, in fresh processes too |

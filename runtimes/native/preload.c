@@ -14,6 +14,7 @@
 #include <gnu/lib-names.h>
 #include <signal.h>
 #include <stdarg.h>
+#include <stdbool.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -55,7 +56,13 @@ EXPORT long syscall(long number, ...) {
   for (int index = 0; index < 6; index++) arguments[index] = va_arg(rest, long);
   va_end(rest);
   if (number == SYS_getrandom) NOTE_DRAW(arguments[1], arguments[2]);
-  return call_kernel(number, arguments[0], arguments[1], arguments[2], arguments[3], arguments[4], arguments[5]);
+  // See preload_signals.c. Python makes the first of these calls this way.
+  bool sends_signal = number == SYS_pidfd_send_signal || number == SYS_kill || number == SYS_tkill || number == SYS_tgkill ||
+                      number == SYS_rt_sigqueueinfo || number == SYS_rt_tgsigqueueinfo;
+  long result;
+  do result = call_kernel(number, arguments[0], arguments[1], arguments[2], arguments[3], arguments[4], arguments[5]);
+  while (sends_signal && result < 0 && errno == EINTR);
+  return result;
 }
 #else
 #define call_kernel syscall
@@ -228,23 +235,6 @@ EXPORT int bind(int fd, __CONST_SOCKADDR_ARG address, socklen_t length) {
 }
 
 EXPORT int listen(int fd, int backlog) { return TEMP_FAILURE_RETRY(syscall(SYS_listen, fd, backlog)); }
-
-// Init only takes note of these.
-EXPORT int kill(pid_t process, int number) { return TEMP_FAILURE_RETRY(syscall(SYS_kill, process, number)); }
-EXPORT int killpg(pid_t group, int number) { return group < 0 ? (errno = EINVAL, -1) : kill(-group, number); }
-EXPORT int raise(int number) { return TEMP_FAILURE_RETRY(syscall(SYS_tgkill, getpid(), syscall(SYS_gettid), number)); }
-
-// Before glibc 2.36, `dlsym` may give its oldest version, which has another kind of ID.
-static void *find_timer_create(void *library) {
-  return dlvsym(library, "timer_create", "GLIBC_2.3.3") ?: dlsym(library, "timer_create");
-}
-
-EXPORT int timer_create(clockid_t clock, struct sigevent *event, timer_t *timer) {
-  // Before glibc 2.34 it is in a library that the caller may have loaded only for itself.
-  int (*create)(clockid_t, struct sigevent *, timer_t *) =
-      find_timer_create(RTLD_NEXT) ?: find_timer_create(dlopen(LIBRT_SO, RTLD_LAZY));
-  return TEMP_FAILURE_RETRY(create(clock, event, timer));
-}
 
 // As on Linux, a signal interrupts only a call that has to wait for a lock. So such a call first tries without waiting.
 // A handler that ran meanwhile would be over before the wait began, so signals are held back until it is known to be needed.

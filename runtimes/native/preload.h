@@ -8,6 +8,7 @@
 // A container image may have a glibc as old as 2.17, so this library uses nothing newer. Until 2.34, these are in libdl.
 #ifdef __x86_64__
 __asm__(".symver dlsym, dlsym@GLIBC_2.2.5");
+__asm__(".symver dlerror, dlerror@GLIBC_2.2.5");
 __asm__(".symver dlvsym, dlvsym@GLIBC_2.2.5");
 #endif
 

@@ -108,11 +108,11 @@ static PyMethodDef methods[] = {
     {"unwatch_clocks", unwatch_clocks, METH_NOARGS, NULL},
     {"run_fork_handlers", run_fork_handlers, METH_NOARGS, NULL},
     {"serve", serve, METH_NOARGS, NULL},
-    {"freeze_heap", freeze_heap, METH_O, NULL},
+    {"freeze_heap", freeze_heap, METH_NOARGS, NULL},
     {0},
 };
 static PyModuleDef module = {.references = 1, .name = "_lanternfish_template", .size = -1, .methods = methods};
 
 __attribute__((visibility("default"))) PyObject *PyInit__lanternfish_template(void) {
-  return PyModule_Create2(&module, PYTHON_ABI_VERSION);
+  return prepare_freezing() ? PyModule_Create2(&module, PYTHON_ABI_VERSION) : NULL;
 }

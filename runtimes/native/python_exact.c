@@ -165,7 +165,7 @@ static struct hook {
   PyObject *(*real)(void *, void *, void *, void *);
   PyObject *stand_in;
   bool is_for_clones;
-} hooks[26];
+} hooks[27];
 static size_t hook_count;
 
 // Returns what a stand-in has returned, or NULL if the real function is to be called. One that fails ends the watch.
@@ -215,7 +215,7 @@ static PyObject *allow_readings(PyObject *self, PyObject *arguments) {
 
 #define EACH_HOOK(F) \
   F(0) F(1) F(2) F(3) F(4) F(5) F(6) F(7) F(8) F(9) F(10) F(11) F(12) F(13) F(14) F(15) F(16) F(17) F(18) F(19) \
-  F(20) F(21) F(22) F(23) F(24) F(25)
+  F(20) F(21) F(22) F(23) F(24) F(25) F(26)
 #define DEFINE_HOOK(index)                                                           \
   static PyObject *hook_##index(void *self, void *second, void *third, void *fourth) { \
     return call_hook(&hooks[index], self, second, third, fourth);                    \
@@ -347,11 +347,12 @@ static PyMethodDef methods[] = {
     {"allow_hidden_counters", allow_hidden_counters, METH_O, NULL},
     {"allow_tls_clients", allow_tls_clients, METH_O, NULL},
     {"make_constants_immortal", make_immortal, METH_O, NULL},
-    {"freeze_heap", freeze_heap, METH_O, NULL},
+    {"freeze_heap", freeze_heap, METH_NOARGS, NULL},
+    {"unfreeze_heap", unfreeze_heap, METH_NOARGS, NULL},
     {0},
 };
 static PyModuleDef module = {.references = 1, .name = "_lanternfish_exact", .size = -1, .methods = methods};
 
 __attribute__((visibility("default"))) PyObject *PyInit__lanternfish_exact(void) {
-  return PyModule_Create2(&module, PYTHON_ABI_VERSION);
+  return prepare_freezing() ? PyModule_Create2(&module, PYTHON_ABI_VERSION) : NULL;
 }
