@@ -171,10 +171,10 @@ def handler(event, context):
     assert tenant.invoke(Qualifier=version).result is True
 
 
-IS_REPLACED = pytest.mark.xfail(strict=True, reason="journal/bugs/small_differences_of_clones.md")
+STILL_DIFFERS = pytest.mark.xfail(strict=True, reason="journal/bugs/small_differences_of_clones.md")
 
 
-@pytest.mark.parametrize("function", ["Date.now", pytest.param("Math.random", marks=IS_REPLACED)])
+@pytest.mark.parametrize("function", ["Date.now", pytest.param("Math.random", marks=STILL_DIFFERS)])
 def test_a_node_clones_functions_are_nodes_own(tenant, function):
     source = f"exports.handler = async () => String({function})"
     tenant.deploy_as("default", runtime="nodejs22.x", code=zip_of({"index.js": source}))
@@ -188,3 +188,15 @@ def test_a_cold_start_takes_none_of_a_handlers_time(tenant):
     tenant.deploy_without_templates(code=zip_of({"index.py": source}), Timeout=3)
 
     assert tenant.invoke().result == 1
+
+
+@STILL_DIFFERS
+def test_computing_just_before_date_now_is_not_repeated(tenant):
+    source = """const { cpuUsage } = process;
+let sum = 0;
+for (let round = 0; round < 1e8; round++) sum = (sum * 31 + round) % 1000003;
+Date.now();
+exports.handler = async () => cpuUsage().user"""
+    tenant.deploy_as("default", runtime="nodejs22.x", code=zip_of({"index.js": source}), Timeout=60)
+
+    assert tenant.invoke().result < 150_000

@@ -26,6 +26,6 @@ The kernel would have to answer. We tried each of these outside the platform, in
 | A whole `/proc`, with each other entry covered | It works, with 49 more mounts and 0.8 ms for each sandbox. But it fails open: an entry that a module adds later shows the whole machine. And `/proc/stat` and its like are then empty instead of missing, so the library no longer supplies them |
 | A tmpfs at `/proc`, with a link to the real folder for each pid | 441 ms for 32,768 links, and every process that does not exist is listed |
 
-Passing every `open` to init would let [signals interrupt it](signal_interrupts_static_programs.md). A second library, for musl, would not reach static programs.
+Passing every `open` to init would let [signals interrupt it](signal_interrupts_static_programs.md). A second library, for musl, might mend Alpine, and was not tried. It would not reach static programs.
 
 `test_and_it_can_open_meminfo` is expected to fail.

@@ -22,7 +22,8 @@
 `a_throw_after_the_callback_fails_the_invoke_only_from_node_24_on`, and a case for each of the others in the two differential tests.
 
 **Cost:** A fresh start forks once more, and holds one more pid number. A Python clone copies its heap at its first full collection.
-Without the proxies, what a Node import computes between its last `require`, or use of `process`, and its first denied step is repeated in each clone. So the case "computing just before a step is not repeated" now reads the clock through `process`.
+Without the proxies, what a Node import computes between its last `require`, or use of `process`, and its first denied step is repeated in each clone. So the case "computing just before a step is not repeated" now reads the clock through `process`,
+and its old form is `test_computing_just_before_date_now_is_not_repeated`, which is expected to fail.
 With the lab's Fastify checkout, on Node 20 and 24 and a busy machine, two runs each:
 
 | | Before | After |

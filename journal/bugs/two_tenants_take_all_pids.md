@@ -34,7 +34,7 @@ Numbers that only dead leaders hold are in no count, and 28 workers' allowances 
 sandboxes needs 20,700 tasks, and as many such processes would hold 50,600 numbers. But a pid namespace now has a `pid_max` of its own, which counts exactly the numbers. The one that holds a worker's sandboxes gets seven eighths of the machine's, which is all that is ever lent.
 `test_a_workers_sandboxes_can_hold_only_seven_eighths_of_the_pid_numbers` reads it there, since a real run would starve the machine.
 
-Older kernels have no such count, and `a_limit_that_was_lent_for_threads_and_not_renewed_is_safe_for_processes` is still expected to fail. Several workers' parts overlap. Nothing is lent under the `pid_max` that systemd sets.
+Older kernels have no such count, and `a_limit_that_was_lent_for_threads_and_not_renewed_is_safe_for_processes` is still expected to fail. There the guard could lower the limit, which was not built. Several workers' parts overlap. Nothing is lent under the `pid_max` that systemd sets.
 
 ## Source ports before Linux 6.3
 
