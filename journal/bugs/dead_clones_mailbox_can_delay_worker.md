@@ -10,6 +10,6 @@ Only then does it unmap. Otherwise the mapping stays until the family has died, 
 
 **Not chosen:** Keeping every mapping until then would charge a template 16 KiB for each clone that it has ever had.
 
-**Test:** `a_mailbox_that_outlives_its_clone_is_not_unmapped_until_the_family_has_died`.
+**Test:** `a_mailbox_that_outlives_its_clone_is_not_unmapped_until_the_family_has_died`, in which the test itself keeps the file in a template's place.
 
 **Cost:** A mailbox keeps two of the worker's descriptors, where it kept one. The budget already allowed two. With `fs.leases-enable` off, only a family's first clones get mailboxes.

@@ -47,4 +47,4 @@ If the runtime dies of one, init has seen no such call from the sandbox or its t
 | For any other signal, or if the runtime handles `SIGTERM` and exits, as Node and Java do | The kernel sends the others for the function's own faults, and an exit is the function's |
 | If a `SnapStart` clone's init is killed, before Linux 6.12 or without Landlock | Its template could have done that |
 
-Taking every such death for the platform's would let any tenant raise the operator's alert, and earn extra runs. A tracer learns the sender of all but `SIGKILL`. `test_nor_is_it_once_the_function_has_killed_a_child` is expected to fail.
+Taking every such death for the platform's would let any tenant raise the operator's alert, and earn extra runs. A tracer would learn the sender of all but `SIGKILL`, and was not tried: every signal and new thread would wait for it. `test_nor_is_it_once_the_function_has_killed_a_child` is expected to fail.

@@ -39,12 +39,13 @@ One bundle of 8.4 MB took 1.3 s and 133 MB to compile, where it had taken 0.6 s 
 
 **Addresses and hash seeds** can't differ while any of an import is shared. The import may have kept `hash('a')` or `id(x)` as a plain number, and a handler may compare that with a new call. Nothing marks such a number, so a clone
 that changed its seed would fail that comparison, which holds in every fresh process. Ending the sharing at the first such call ends it [within botocore](fetched_seed_repeats_in_clones.md), and a set's order would still give the seed away.
+So the only fix is to share nothing, and we chose against it. That was measured at e917dc1, which had no default clones: 7 to 53% of a sale's buyers failed. Even a template that runs none of the import has drawn its seeds.
 `test_default_clones_differ_in_their_hashes_or_addresses_as_fresh_processes_do` is expected to fail.
 
 **Some of Node's functions are still ours,** which only `toString` or `isProxy` shows. `Math.random` must be: V8's own makes no system call and has no hook, so a template could not see a draw, and every clone would repeat it. The same holds for `Atomics.wait`.
 `randomUUID` is wrapped so that a stored ID is each clone's own, and `vm`'s functions so that new contexts get that `Math.random`. The last case of `test_a_node_clones_functions_are_nodes_own` is expected to fail.
 
-**The pid is 4, not 2.** No sandbox has a pid of its own either way, and Lambda promises none. Some libraries notice a fork only by the pid, so a SnapStart clone's must differ from its template's.
+**The pid is 4, not 2.** No sandbox has a pid of its own either way, and Lambda promises none. Init's thread and the process that forks the clone come first.
 
 **A Node handler fails if it throws `null`, or can never settle,** in fresh processes too. Before Node 24, Lambda reports success. Such a handler has given no answer, so no rule can both follow Lambda and never report success for a run that did not finish.
 

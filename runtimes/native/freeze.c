@@ -6,7 +6,7 @@
 
 PyObject *PyImport_ImportModule(const char *), *PyObject_GetAttrString(PyObject *, const char *);
 PyObject *PyDict_GetItemString(PyObject *, const char *), *PyCFunction_NewEx(PyMethodDef *, PyObject *, PyObject *);
-int PyArg_ParseTuple(PyObject *, const char *, ...), PyList_Append(PyObject *, PyObject *);
+int PyArg_ParseTuple(PyObject *, const char *, ...), PyList_Insert(PyObject *, ssize_t, PyObject *);
 
 static PyObject *gc, *unfreeze, *callbacks, *(*real_freeze)(PyObject *, PyObject *);
 static bool must_stay_frozen;
@@ -38,5 +38,6 @@ static PyObject *on_collection(PyObject *self, PyObject *arguments) {
 PyObject *freeze_heap(PyObject *self, PyObject *unused) {
   static PyMethodDef definition = {"on_collection", on_collection, METH_VARARGS, NULL};
   PyObject *callback = PyCFunction_NewEx(&definition, NULL, NULL);
-  return callback && !PyList_Append(callbacks, callback) ? real_freeze(gc, NULL) : NULL;
+  // The function may pop one of its own.
+  return callback && !PyList_Insert(callbacks, 0, callback) ? real_freeze(gc, NULL) : NULL;
 }
