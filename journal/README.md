@@ -150,8 +150,9 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 **Open**
 
-- [backup_has_no_logs_or_events](bugs/backup_has_no_logs_or_events.md): Open: a backup has no logs or queued events, and two lost disks lose data
-- [booking_ignores_memory](bugs/booking_ignores_memory.md): A booking is confirmed with no check of workers' memory
+- [backup_has_no_logs_or_events](bugs/backup_has_no_logs_or_events.md): Partly open: a backup had no logs, and has no queued events
+- [booking_ignores_memory](bugs/booking_ignores_memory.md): A booking was confirmed with no check of workers' memory
+- [brief_stall_gives_cold_start_or_503](bugs/brief_stall_gives_cold_start_or_503.md): A worker's brief stall gave a cold start beside provisioned sandboxes, and a 503 in place of a 429
 - [busy_worker_hides_a_timeout](bugs/busy_worker_hides_a_timeout.md): A busy worker reported a real timeout as `OutcomeUnknown`
 - [clones_share_their_users_quotas](bugs/clones_share_their_users_quotas.md): One clone can use up its siblings' timers
 - [closed_files_locks_stay_counted](bugs/closed_files_locks_stay_counted.md): An open file's locks still counted once it was closed
@@ -162,10 +163,10 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [fetched_seed_repeats_in_clones](bugs/fetched_seed_repeats_in_clones.md): A seed that can't be told from a setting repeats in clones
 - [frozen_machine_exceeds_limit](bugs/frozen_machine_exceeds_limit.md): A machine that is frozen with its clock can take a function over its limit
 - [frozen_owner_serves_old_configuration](bugs/frozen_owner_serves_old_configuration.md): An owner that is frozen with its clock can answer from old configuration
+- [ignoring_a_packages_folder_emptied_the_package](bugs/ignoring_a_packages_folder_emptied_the_package.md): Ignoring a Python package's folder emptied the package, and two ignored files still got through
 - [install_scripts_lack_hidden_files](bugs/install_scripts_lack_hidden_files.md): A project's install script can't run a hidden file
-- [interrupted_first_up_strands_etcd](bugs/interrupted_first_up_strands_etcd.md): Ctrl-C during a new cluster's first `up` can leave it unable to start
-- [kafka_batch_overlaps_its_repeat](bugs/kafka_batch_overlaps_its_repeat.md): After a dispatcher was lost, a Kafka batch could overlap its own repeat
-- [kafka_record_holds_up_its_partition](bugs/kafka_record_holds_up_its_partition.md): A Kafka record that always fails, or is too large for an invoke, holds up its partition
+- [kafka_record_holds_up_its_partition](bugs/kafka_record_holds_up_its_partition.md): A Kafka record that was too large for an invoke held up its partition
+- [kernel_locks_are_shared](bugs/kernel_locks_are_shared.md): A tenant can slow others' starts through the kernel's locks
 - [kill_by_another_program_is_blamed_on_function](bugs/kill_by_another_program_is_blamed_on_function.md): A run that another program kills can count as the function's failure
 - [killed_node_loses_its_last_counts](bugs/killed_node_loses_its_last_counts.md): Partly open: a node that dies loses its last counts
 - [large_events_never_run_on_slow_link](bugs/large_events_never_run_on_slow_link.md): Large events never ran on a slow link, and were sent again without end
@@ -177,12 +178,14 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [long_chain_is_stopped_early](bugs/long_chain_is_stopped_early.md): A chain through over 1,000 functions can be stopped before any has run 16 times
 - [long_runs_keep_borrowed_seats](bugs/long_runs_keep_borrowed_seats.md): Long runs keep a neighbour from its share of seats
 - [lost_end_of_a_log_goes_unnoticed](bugs/lost_end_of_a_log_goes_unnoticed.md): Open: the loss of a log's end goes unnoticed while all who knew of it are gone
-- [lost_worker_leaves_no_notice](bugs/lost_worker_leaves_no_notice.md): A worker that is lost while unheard leaves no notice
+- [lost_zone_refuses_buyers](bugs/lost_zone_refuses_buyers.md): Losing a zone, or a worker and then the owner, failed other buyers too
+- [many_workers_refuse_invokes](bugs/many_workers_refuse_invokes.md): With 1,000 worker processes, a region answered late and refused invokes
 - [memory_is_overcommitted](bugs/memory_is_overcommitted.md): On a worker that has run out of memory, a tenant can still lose runs for another's growth
 - [metrics_and_internal_names_are_readable](bugs/metrics_and_internal_names_are_readable.md): Metrics need no key, and functions resolve internal names
 - [moving_tenant_gets_503](bugs/moving_tenant_gets_503.md): A tenant that is moving can get 503
 - [old_images_cannot_open_their_output](bugs/old_images_cannot_open_their_output.md): Images with an old glibc, or none, could not open `/dev/stdout`
 - [overrun_lease_kills_every_sandbox](bugs/overrun_lease_kills_every_sandbox.md): One overrun lease cost a worker every tenant's sandboxes
+- [own_error_is_hidden_on_a_full_worker](bugs/own_error_is_hidden_on_a_full_worker.md): On a full worker with cgroup v1, a handler's own error becomes `OutcomeUnknown`
 - [priming_work_runs_in_clones](bugs/priming_work_runs_in_clones.md): Clones carried out work that priming had left
 - [read_locks_are_seen_by_other_tenants](bugs/read_locks_are_seen_by_other_tenants.md): A read lock on a runtime's file can be seen by another tenant
 - [refusals_take_no_turns](bugs/refusals_take_no_turns.md): Refusing one tenant on thousands of connections can fail others
@@ -193,18 +196,20 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [shared_connection_shares_its_queue](bugs/shared_connection_shares_its_queue.md): Tenants on one HTTP/2 connection share its queue
 - [signal_interrupts_static_programs](bugs/signal_interrupts_static_programs.md): In a static program, a signal can interrupt a call that does not wait
 - [signed_request_can_be_replayed](bugs/signed_request_can_be_replayed.md): A signed request can be replayed for five minutes
+- [slow_starts_refuse_buyers](bugs/slow_starts_refuse_buyers.md): On slow cores, a hostile neighbour makes a sale refuse buyers
 - [small_differences_of_clones](bugs/small_differences_of_clones.md): Small differences between clones and fresh processes
 - [starved_machine_fails_invokes](bugs/starved_machine_fails_invokes.md): On a starved machine, invokes fail and answers come late
 - [stolen_nodes_reach_too_far](bugs/stolen_nodes_reach_too_far.md): A node that is broken into reaches further than its work needs
 - [stopped_frontend_answers_late](bugs/stopped_frontend_answers_late.md): A front-end that is stopped answers only when it wakes
 - [streamed_body_is_read_as_a_response](bugs/streamed_body_is_read_as_a_response.md): A streamed document was obeyed as a response
 - [takeover_waits_for_neighbours_backlog](bugs/takeover_waits_for_neighbours_backlog.md): After a takeover, queued events wait for a neighbour's backlog to be read
+- [timeout_includes_cold_start](bugs/timeout_includes_cold_start.md): The timeout includes a cold start, where Lambda's does not
 - [two_members_cannot_start_alone](bugs/two_members_cannot_start_alone.md): Once two of three etcd members have stopped, two can't start again
 - [two_tenants_take_all_pids](bugs/two_tenants_take_all_pids.md): Tenants that grow in the same moment can take all of the pids that tenants share
+- [typescript_module_imports_run_out_of_order](bugs/typescript_module_imports_run_out_of_order.md): A TypeScript ES project's packages ran before the modules that it imports first
 - [unknown_role_may_invoke_everything](bugs/unknown_role_may_invoke_everything.md): A mistyped role gave more rights than the right one
-- [unsent_lines_go_with_their_worker](bugs/unsent_lines_go_with_their_worker.md): Open: a worker that loses its disk loses its unsent lines
-- [upgraded_sandbox_writes_to_wrong_log_group](bugs/upgraded_sandbox_writes_to_wrong_log_group.md): Sandboxes that were started during an upgrade wrote to the wrong log group
-- [url_is_public_without_permission](bugs/url_is_public_without_permission.md): A URL with `NONE` is public without the permission that Lambda needs
+- [unsent_lines_go_with_their_worker](bugs/unsent_lines_go_with_their_worker.md): A worker that lost its disk lost its unsent lines
+- [url_is_public_without_permission](bugs/url_is_public_without_permission.md): A URL with `NONE` was public without the permission that Lambda needs
 - [vanished_host_holds_its_slots](bugs/vanished_host_holds_its_slots.md): A vanished host holds its slots until their timeouts
 
 **Fixed, or found to be no bug**
@@ -214,9 +219,11 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [added_machine_is_open_to_functions](bugs/added_machine_is_open_to_functions.md): A machine that was added later was open to functions
 - [added_runtime_has_other_files_than_its_image](bugs/added_runtime_has_other_files_than_its_image.md): `runtime add` kept files that its image deleted, and dropped some that it had
 - [alerts_silent_while_owner_is_cut_from_etcd](bugs/alerts_silent_while_owner_is_cut_from_etcd.md): No alert fired while an owner was cut off from etcd
+- [alias_move_failed_buyers](bugs/alias_move_failed_buyers.md): An alias move in mid-sale once failed 12% of buyers
 - [answered_purge_lands_later](bugs/answered_purge_lands_later.md): A purge that had been answered deleted later dead letters
 - [answers_differ_from_lambdas_clients](bugs/answers_differ_from_lambdas_clients.md): Three handlers answered otherwise than on Lambda's own clients
 - [api_connections_use_up_workers_descriptors](bugs/api_connections_use_up_workers_descriptors.md): Connections to the API used up a worker's descriptors
+- [at_timestamp_runs_earlier_records](bugs/at_timestamp_runs_earlier_records.md): `AT_TIMESTAMP` ran earlier records
 - [backlog_over_slow_link_never_drains](bugs/backlog_over_slow_link_never_drains.md): Over a modest link a backlog never drained, or was dead-lettered unrun
 - [backup_of_damaged_record_cannot_be_restored](bugs/backup_of_damaged_record_cannot_be_restored.md): A backup that was reported as saved could not be restored
 - [booking_never_ends_if_alias_is_on_latest](bugs/booking_never_ends_if_alias_is_on_latest.md): A booking's action was tried only once, and only with a published version
@@ -237,6 +244,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [cgroup_backlog_delays_restart](bugs/cgroup_backlog_delays_restart.md): On a crowded machine, vacated cgroups piled up and delayed a worker's restart
 - [change_fails_while_etcd_makes_room](bugs/change_fails_while_etcd_makes_room.md): A change failed while a full etcd was being recovered
 - [change_in_doubt_lands_after_its_read](bugs/change_in_doubt_lands_after_its_read.md): A change that was in doubt could land after it had been read back
+- [change_waits_on_a_dead_connection](bugs/change_waits_on_a_dead_connection.md): A change waited 15 s when only control had lost its connection
 - [clean_copy_changes_a_packages_build](bugs/clean_copy_changes_a_packages_build.md): The clean copy changed what a local package's build gave
 - [client_context_is_altered](bugs/client_context_is_altered.md): A client context was altered on its way
 - [clock_and_native_seeds_repeat](bugs/clock_and_native_seeds_repeat.md): A generator that was seeded from the clock, or by native code, repeated in clones
@@ -275,9 +283,12 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [damaged_code_is_found_too_late](bugs/damaged_code_is_found_too_late.md): Damage in the bucket was found only by the read that needed it
 - [damaged_intake_stops_all_usage](bugs/damaged_intake_stops_all_usage.md): One damaged object of counts stopped everybody's usage
 - [damaged_store_confirms_what_it_cannot_read](bugs/damaged_store_confirms_what_it_cannot_read.md): A damaged store confirmed writes that it could not read back
+- [damaged_subject_length_stops_a_repair](bugs/damaged_subject_length_stops_a_repair.md): One flipped bit in a store kept a dispatcher from using it
 - [damaged_zip_is_never_repaired](bugs/damaged_zip_is_never_repaired.md): A zip with a zeroed sector was never repaired
+- [dead_clones_mailbox_can_delay_worker](bugs/dead_clones_mailbox_can_delay_worker.md): A template could contend for a dead clone's mailbox while the worker unmapped it
 - [dead_sandboxes_keep_unsent_bytes](bugs/dead_sandboxes_keep_unsent_bytes.md): Dead sandboxes kept their unsent bytes
 - [deleted_functions_log_ends_in_404](bugs/deleted_functions_log_ends_in_404.md): A deleted function's log ended in 404
+- [deleted_functions_name_takes_a_retention](bugs/deleted_functions_name_takes_a_retention.md): A deleted function's own group took a retention that kept nothing
 - [deleted_log_groups_fill_the_quota](bugs/deleted_log_groups_fill_the_quota.md): Deleted log groups filled the quota
 - [deleting_log_group_hides_anothers_lines](bugs/deleting_log_group_hides_anothers_lines.md): Deleting one log group hid another's lines
 - [deletion_is_slowed_by_its_rate](bugs/deletion_is_slowed_by_its_rate.md): Deleting a function that had versions was slowed while its tenant was over a rate
@@ -299,6 +310,9 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [deploy_refuses_locks_that_agree](bugs/deploy_refuses_locks_that_agree.md): Locks that agree were refused
 - [deploy_serves_private_code_publicly](bugs/deploy_serves_private_code_publicly.md): `deploy` served code that was meant for signed requests to anybody
 - [deploy_ships_deleted_python_code](bugs/deploy_ships_deleted_python_code.md): `deploy` shipped Python code that was deleted
+- [deploy_ships_ignored_file_beyond_a_link](bugs/deploy_ships_ignored_file_beyond_a_link.md): A file that git ignores was deployed if a link led to its folder
+- [deploy_ships_ignored_files_of_own_package](bugs/deploy_ships_ignored_files_of_own_package.md): A Python package from a folder brought its ignored files along
+- [deploy_ships_stale_go_or_java_build](bugs/deploy_ships_stale_go_or_java_build.md): An old Go program or Java jar was deployed in place of the edited code
 - [deploy_ships_stale_javascript](bugs/deploy_ships_stale_javascript.md): `deploy` shipped an old `index.js` in place of `index.ts`
 - [deploy_ships_stale_js_of_local_package](bugs/deploy_ships_stale_js_of_local_package.md): `deploy` shipped a stale script of a local package
 - [deploy_ships_stale_npm_tarball](bugs/deploy_ships_stale_npm_tarball.md): `deploy` shipped an old tarball, or obeyed an old lock
@@ -306,7 +320,9 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [deploy_skips_trial_beside_idle_sandboxes](bugs/deploy_skips_trial_beside_idle_sandboxes.md): On a full cluster, `deploy` skipped its trial
 - [deploy_takes_code_from_shared_tmp](bugs/deploy_takes_code_from_shared_tmp.md): `deploy` took code from the shared temporary folder
 - [destination_right_is_checked_only_when_set](bugs/destination_right_is_checked_only_when_set.md): The right to a destination was checked only when it was set
+- [destinations_record_omits_large_payloads](bugs/destinations_record_omits_large_payloads.md): A destination's record left out a payload of over 1 MiB
 - [device_locks_shared_between_sandboxes](bugs/device_locks_shared_between_sandboxes.md): Write locks on devices were shared between sandboxes
+- [disabled_mapping_polls_on](bugs/disabled_mapping_polls_on.md): A mapping polled for a moment after it was disabled
 - [disabled_mapping_undoes_offset_reset](bugs/disabled_mapping_undoes_offset_reset.md): A stopped mapping's last run undid a reset, or overlapped its successor
 - [dotted_filter_deletes_every_message](bugs/dotted_filter_deletes_every_message.md): A filter with a dotted name deleted every message
 - [down_kills_runs_and_stops_nothing](bugs/down_kills_runs_and_stops_nothing.md): `down` killed runs, stopped nothing, and exited 0
@@ -358,10 +374,12 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [full_backlog_drops_ticks](bugs/full_backlog_drops_ticks.md): A full backlog dropped a tick after five seconds
 - [full_disk_on_one_worker_stops_cold_starts](bugs/full_disk_on_one_worker_stops_cold_starts.md): One full disk failed nearly every cold start
 - [full_disks_never_drain_with_destination](bugs/full_disks_never_drain_with_destination.md): Full stores never drained if the events had a destination
+- [full_frontend_gives_429](bugs/full_frontend_gives_429.md): A front-end that was short of memory gave 429 to a client within its limits
 - [full_worker_blames_sound_init](bugs/full_worker_blames_sound_init.md): An init that failed for want of the worker's memory was blamed on the function
 - [full_worker_breaks_sandboxs_output](bugs/full_worker_breaks_sandboxs_output.md): A moment without memory closed a sandbox's output for good
 - [function_is_told_wrong_log_group](bugs/function_is_told_wrong_log_group.md): A function was not told the log group that it had chosen
 - [go_deploy_drops_build_settings](bugs/go_deploy_drops_build_settings.md): A Go deploy dropped the user's build tags
+- [granted_domain_is_taken_for_the_api](bugs/granted_domain_is_taken_for_the_api.md): A front-end that lagged etcd took a new domain's visitors for callers of the API
 - [group_silently_lacks_former_writers_lines](bugs/group_silently_lacks_former_writers_lines.md): A log group lacked a former writer's lines once another function wrote to it
 - [guide_waits_for_alert_that_has_not_fired](bugs/guide_waits_for_alert_that_has_not_fired.md): The guide waited for an alert that had not fired yet
 - [half_cut_worker_starts_replaced_runtime](bugs/half_cut_worker_starts_replaced_runtime.md): A worker that is cut off in just the wrong way can start a replaced runtime
@@ -387,22 +405,29 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [image_without_its_workdir_never_starts](bugs/image_without_its_workdir_never_starts.md): An image whose layers lack its `WORKDIR` never started
 - [indirect_clock_seeds_repeat](bugs/indirect_clock_seeds_repeat.md): A seed from something that follows the clock repeated in clones
 - [init_is_visible_on_old_kernels](bugs/init_is_visible_on_old_kernels.md): Before Linux 6.4, a sandbox could see that `/proc/1` exists
+- [interrupted_event_expires](bugs/interrupted_event_expires.md): An event that its function had never failed expired after 255 interruptions
+- [interrupted_first_up_strands_etcd](bugs/interrupted_first_up_strands_etcd.md): Ctrl-C during a new cluster's first `up` can leave it unable to start
 - [invoke_json_alters_numbers](bugs/invoke_json_alters_numbers.md): `invoke --json` altered numbers
 - [invoke_starts_after_its_answer](bugs/invoke_starts_after_its_answer.md): An invoke began after its caller had been answered
 - [ioredis_fails_in_clones](bugs/ioredis_fails_in_clones.md): `ioredis` failed in clones
 - [java_bootstrap_alters_settings](bugs/java_bootstrap_alters_settings.md): Java's start script altered the function's settings
 - [java_cannot_ask_for_free_space](bugs/java_cannot_ask_for_free_space.md): Java could not ask for free space
 - [java_deep_exception_is_lost](bugs/java_deep_exception_is_lost.md): A deep Java exception was reported as an exit
+- [kafka_batch_overlaps_its_repeat](bugs/kafka_batch_overlaps_its_repeat.md): After a dispatcher was lost, a Kafka batch could overlap its own repeat
+- [kafka_default_window_is_zero](bugs/kafka_default_window_is_zero.md): A Kafka mapping's default window was 0, where Lambda's is 500 ms
 - [kafka_differences_that_lose_nothing](bugs/kafka_differences_that_lose_nothing.md): Three ways of Kafka mappings that were listed as wrong answers
 - [kafka_header_bytes_are_unsigned](bugs/kafka_header_bytes_are_unsigned.md): Kafka's header bytes had the wrong sign
 - [kafka_refuses_ordinary_certificates](bugs/kafka_refuses_ordinary_certificates.md): Certificates from plain `openssl` commands were refused
+- [kept_names_broke_functions_sent_as_text](bugs/kept_names_broke_functions_sent_as_text.md): A helper named `sha256` broke TypeScript functions that are sent as text
 - [key_rotate_locks_tenant_out](bugs/key_rotate_locks_tenant_out.md): `key rotate` revoked the old key without having shown the new one
 - [killed_commands_cannot_be_repeated](bugs/killed_commands_cannot_be_repeated.md): Commands that were killed could not simply be run again
 - [killed_template_build_fails_version](bugs/killed_template_build_fails_version.md): A killed build failed a sound version
 - [killed_upload_leaves_file_for_ever](bugs/killed_upload_leaves_file_for_ever.md): A killed upload left its file for ever
 - [lambdas_sqs_policy_never_polls](bugs/lambdas_sqs_policy_never_polls.md): Nothing was polled with Lambda's usual SQS policy
+- [lanternfishignore_cannot_include_some_files](bugs/lanternfishignore_cannot_include_some_files.md): `!PATH` could not include a file from a folder that is left out
 - [large_event_is_cut_off](bugs/large_event_is_cut_off.md): A large queued event was cut off on its way into its sandbox
 - [large_flood_fails_neighbours](bugs/large_flood_fails_neighbours.md): The promises page said that a large flood breaks promise 10
+- [large_headers_are_accepted](bugs/large_headers_are_accepted.md): Headers of over 64 KiB were accepted on a used connection
 - [large_invokes_livelock_on_modest_link](bugs/large_invokes_livelock_on_modest_link.md): A burst of large invokes livelocked the link to a worker
 - [large_refused_call_gets_500](bugs/large_refused_call_gets_500.md): A large call that was refused could get 500
 - [last_lines_before_timeout_are_lost](bugs/last_lines_before_timeout_are_lost.md): Lines printed shortly before a deadline were lost, or went to the next caller
@@ -423,6 +448,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [log_pages_overlap_in_time](bugs/log_pages_overlap_in_time.md): A log's lines stepped back in time between two pages
 - [log_pages_repeat_lines_after_a_stall](bugs/log_pages_repeat_lines_after_a_stall.md): After the stores had stalled, paging through a log gave lines twice
 - [log_pattern_with_star_finds_nothing](bugs/log_pattern_with_star_finds_nothing.md): Valid log patterns silently found nothing
+- [log_rate_is_kept_by_each_worker](bugs/log_rate_is_kept_by_each_worker.md): No bug: each worker keeps its own rate of logs
 - [log_trim_deletes_far_below_quota](bugs/log_trim_deletes_far_below_quota.md): Logs were trimmed far below their quota
 - [log_trim_deletes_most_of_the_quota](bugs/log_trim_deletes_most_of_the_quota.md): Passing the log quota deleted most of a log
 - [logs_follow_skips_late_lines](bugs/logs_follow_skips_late_lines.md): Following a log skipped lines that were delivered late
@@ -439,8 +465,10 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [lost_link_repeats_running_event](bugs/lost_link_repeats_running_event.md): An event started again beside its own healthy run
 - [lost_manifest_stops_history_for_good](bugs/lost_manifest_stops_history_for_good.md): A lost manifest stopped a shard's history for good
 - [lost_page_passes_gate](bugs/lost_page_passes_gate.md): A write that one etcd disk dropped deleted a layer's code
+- [lost_run_is_not_outwaited_after_a_refusal](bugs/lost_run_is_not_outwaited_after_a_refusal.md): An event started again beside its own run, if the owner refused a question about it
 - [lost_segment_stops_log_migration](bugs/lost_segment_stops_log_migration.md): A lost segment stopped the migration of 0.1.0's logs
 - [lost_stream_is_not_counted](bugs/lost_stream_is_not_counted.md): A stream that the platform lost was not counted or logged
+- [lost_worker_leaves_no_notice](bugs/lost_worker_leaves_no_notice.md): A worker that was lost while unheard left no notice
 - [lowered_retries_still_retry](bugs/lowered_retries_still_retry.md): An event was retried after its retries had been turned off
 - [machines_oom_kill_is_blamed_on_function](bugs/machines_oom_kill_is_blamed_on_function.md): A kill by the machine was blamed on the function
 - [many_logs_are_cut_below_their_floor](bugs/many_logs_are_cut_below_their_floor.md): With very many tenants, logs were cut below the 256 KiB that they are promised
@@ -481,6 +509,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [node_trace_has_runtime_frames](bugs/node_trace_has_runtime_frames.md): A Node error's trace had the bootstrap's frames
 - [node_worker_thread_gets_templates_time](bugs/node_worker_thread_gets_templates_time.md): A Worker in a Node clone had the template's time
 - [old_disk_bills_runs_twice](bugs/old_disk_bills_runs_twice.md): A worker's old disk billed runs twice
+- [old_disk_logs_a_death](bugs/old_disk_logs_a_death.md): A worker's old disk made logs say that it had died
 - [old_disk_with_bootstrap_permit_votes](bugs/old_disk_with_bootstrap_permit_votes.md): An etcd disk from the day of installation voted
 - [old_machine_evicts_its_replacement](bugs/old_machine_evicts_its_replacement.md): A machine that had been replaced removed its replacement from etcd
 - [old_offset_is_committed_into_recreated_topic](bugs/old_offset_is_committed_into_recreated_topic.md): A mapping went on from its old offset in a topic that was made anew
@@ -489,14 +518,18 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [one_tenant_erases_all_logs](bugs/one_tenant_erases_all_logs.md): One tenant's log pushed out everyone else's
 - [operations_were_known_by_their_verbs](bugs/operations_were_known_by_their_verbs.md): Five places guessed what a call does
 - [orderly_down_dead_letters_waiting_messages](bugs/orderly_down_dead_letters_waiting_messages.md): `down`, or a second at concurrency 0, dead-lettered waiting messages
+- [overlapping_move_shifts_after_its_answer](bugs/overlapping_move_shifts_after_its_answer.md): Of two overlapping alias moves, one could shift traffic after it was acknowledged
 - [own_generator_repeats_unwarned](bugs/own_generator_repeats_unwarned.md): A generator of the function's own repeated in clones
+- [own_python_package_is_installed_wrongly](bugs/own_python_package_is_installed_wrongly.md): A project's own name among its dependencies installed a stranger's package
 - [parallel_uploads_are_refused](bugs/parallel_uploads_are_refused.md): Uploads at the same moment were refused when the stores' disks fell behind
 - [partial_ofd_lock_is_refused](bugs/partial_ofd_lock_is_refused.md): An open file could not lock part of itself
 - [partition_stays_with_deposed_leader](bugs/partition_stays_with_deposed_leader.md): A partition stayed with a deposed leader
+- [paused_alias_keeps_anothers_events_from_expiring](bugs/paused_alias_keeps_anothers_events_from_expiring.md): At a concurrency of 0, one alias's event kept another's from expiring
 - [paused_control_fails_successors_pull](bugs/paused_control_fails_successors_pull.md): A paused control node failed its successor's pull
 - [paused_dispatcher_undoes_redrive](bugs/paused_dispatcher_undoes_redrive.md): A dispatcher that woke from a pause undid a redrive
 - [paused_frontend_runs_expired_invoke](bugs/paused_frontend_runs_expired_invoke.md): A front-end that woke ran invokes whose deadlines had long passed
 - [paused_frontend_serves_domains_old_tenant](bugs/paused_frontend_serves_domains_old_tenant.md): A reassigned domain ran its former tenant's function
+- [paused_worker_gets_a_notice](bugs/paused_worker_gets_a_notice.md): No bug: a worker that is only paused or cut off for a minute is announced
 - [paused_worker_starts_replaced_runtime](bugs/paused_worker_starts_replaced_runtime.md): A worker that had been paused started a replaced runtime
 - [payloads_get_neighbours_run_killed](bugs/payloads_get_neighbours_run_killed.md): A tenant's payloads got a neighbour's run killed
 - [payloads_or_templates_get_steady_run_killed](bugs/payloads_or_templates_get_steady_run_killed.md): A neighbour's payloads or templates got a steady run killed
@@ -530,6 +563,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [refill_reads_every_log_nine_times](bugs/refill_reads_every_log_nine_times.md): Refilling a store took longer and longer, and over a minute on a starved machine
 - [rejoin_leaves_one_etcd_disk](bugs/rejoin_leaves_one_etcd_disk.md): A crash during a rejoin, with one disk lost, stopped etcd for good
 - [rejoined_etcd_is_ready_too_early](bugs/rejoined_etcd_is_ready_too_early.md): An etcd member that had rejoined said that it was ready before it served clients
+- [removed_retention_outlasts_a_raise](bugs/removed_retention_outlasts_a_raise.md): A removed retention erased lines that the cluster's would have kept
 - [repair_copies_expired_lines](bugs/repair_copies_expired_lines.md): Repair copied expired log lines back
 - [repaired_code_is_not_kept](bugs/repaired_code_is_not_kept.md): Code that was copied to a damaged store was not kept
 - [repaired_log_is_cut_at_next_restart](bugs/repaired_log_is_cut_at_next_restart.md): A repaired event log was cut at the next restart
@@ -549,7 +583,9 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [restore_brings_back_revoked_keys](bugs/restore_brings_back_revoked_keys.md): A restore brought back revoked keys
 - [restore_into_other_region_voids_denials](bugs/restore_into_other_region_voids_denials.md): A restore into another region voided roles' denials
 - [restore_refuses_cluster_without_tenants](bugs/restore_refuses_cluster_without_tenants.md): A deleted tenant blocked a restore
+- [restore_replays_old_ticks](bugs/restore_replays_old_ticks.md): A restore ran ticks from before the last hour
 - [restore_revives_revoked_operator_key](bugs/restore_revives_revoked_operator_key.md): A restore brought back a revoked operator's key
+- [restore_shortens_retention](bugs/restore_shortens_retention.md): A restore brought back a shorter retention, and erased by it
 - [resumed_tenants_tick_is_dropped](bugs/resumed_tenants_tick_is_dropped.md): A resumed tenant's tick was dropped for good
 - [retired_worker_keeps_partition_flapping](bugs/retired_worker_keeps_partition_flapping.md): A retired worker that ran again deposed every owner
 - [retried_delete_gets_404_too_soon](bugs/retried_delete_gets_404_too_soon.md): A repeated deletion got 404 while the function still ran
@@ -568,6 +604,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [rust_deploy_ships_another_projects_program](bugs/rust_deploy_ships_another_projects_program.md): A Rust deploy put another project's program live
 - [rust_deploy_ships_stale_build](bugs/rust_deploy_ships_stale_build.md): A Rust deploy shipped the build before it
 - [rust_project_with_library_cannot_deploy](bugs/rust_project_with_library_cannot_deploy.md): A Rust project with a library could not be deployed
+- [same_image_does_not_mend_damage](bugs/same_image_does_not_mend_damage.md): Deploying an image again did not mend a damaged part, and one bad object stopped every backup
 - [same_zip_does_not_mend_lost_code](bugs/same_zip_does_not_mend_lost_code.md): Deploying again did not mend lost code
 - [sandbox_outlives_its_keep_alive](bugs/sandbox_outlives_its_keep_alive.md): Sandboxes outlived their keep-alive
 - [saved_change_is_answered_429](bugs/saved_change_is_answered_429.md): A change that was saved could be answered with 429
@@ -601,6 +638,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [snap_start_deploy_never_runs_init](bugs/snap_start_deploy_never_runs_init.md): With SnapStart, `deploy` put code live whose init never ran
 - [socket_errors_escape_memory_limit](bugs/socket_errors_escape_memory_limit.md): Queued ICMP errors escaped the memory limit
 - [sockets_are_not_counted_without_root](bugs/sockets_are_not_counted_without_root.md): Without root, a sandbox's sockets could pass its memory limit
+- [split_typescript_ran_callbacks_between_modules](bugs/split_typescript_ran_callbacks_between_modules.md): A split TypeScript bundle ran callbacks between its modules
 - [stale_revision_reopens_url](bugs/stale_revision_reopens_url.md): An outdated RevisionId reopened a URL
 - [stalled_link_times_out_stream](bugs/stalled_link_times_out_stream.md): A stream that the platform held up was said to have timed out
 - [stalled_uploads_fill_a_proxys_share](bugs/stalled_uploads_fill_a_proxys_share.md): Behind a load balancer, one stranger could get every tenant's larger calls refused
@@ -630,10 +668,12 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [suspension_fails_pull_for_good](bugs/suspension_fails_pull_for_good.md): A suspension, or one error of a registry, failed a sound image for good
 - [tcp_fragments_pin_uncharged_pages](bugs/tcp_fragments_pin_uncharged_pages.md): Unread TCP bytes pinned pages that nobody was charged for
 - [templates_use_up_workers_descriptors](bugs/templates_use_up_workers_descriptors.md): Templates used up a worker's descriptors
+- [tenants_deletion_waits_for_a_retry](bugs/tenants_deletion_waits_for_a_retry.md): A tenant's deletion waited for a failed event's retry
 - [tenants_threads_abort_worker_in_container](bugs/tenants_threads_abort_worker_in_container.md): A tenant's threads aborted a worker in a container
 - [terraform_weight_never_settles](bugs/terraform_weight_never_settles.md): A weight of a third never settled in Terraform
 - [throttled_fetch_is_shown_as_broken_broker](bugs/throttled_fetch_is_shown_as_broken_broker.md): A throttled fetch was shown as a broken broker
 - [throttling_bucket_loses_log_lines](bugs/throttling_bucket_loses_log_lines.md): Log lines were confirmed and never stored
+- [ticks_use_up_the_rate_of_events](bugs/ticks_use_up_the_rate_of_events.md): A tenant's ticks used up the rate of its events
 - [timeout_test_assumed_no_stall](bugs/timeout_test_assumed_no_stall.md): A test of timeouts assumed that its thread never stalls
 - [topic_takes_all_concurrency](bugs/topic_takes_all_concurrency.md): A topic took all of an account's concurrency
 - [trial_misses_custom_log_group](bugs/trial_misses_custom_log_group.md): `deploy` missed a failed init in a log group of the function's own
@@ -645,8 +685,10 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [trust_peer_leaves_nodes_on_lost_history](bugs/trust_peer_leaves_nodes_on_lost_history.md): After etcd was set back, nodes answered from changes that were gone
 - [trust_peer_refuses_deadly_disk](bugs/trust_peer_refuses_deadly_disk.md): `trust-peer` refused a disk that etcd dies of, and advised `trust-disk`
 - [two_functions_provisioned_sandboxes_share_one_allowance](bugs/two_functions_provisioned_sandboxes_share_one_allowance.md): Two functions' provisioned sandboxes were `READY`, but could not be used together
+- [two_sales_refuse_buyers](bugs/two_sales_refuse_buyers.md): Two sales at once ran out of open files, and then refused buyers
 - [two_tenants_book_the_same_seats](bugs/two_tenants_book_the_same_seats.md): Booked seats went to another tenant
 - [two_tests_assumed_no_stall](bugs/two_tests_assumed_no_stall.md): Two tests of the sandbox assumed that their thread never stalls
+- [typescript_bundle_changes_what_code_means](bugs/typescript_bundle_changes_what_code_means.md): A TypeScript bundle renamed classes, and lost computed imports and decorators' types
 - [typescript_module_reads_another_folders_file](bugs/typescript_module_reads_another_folders_file.md): Bundling changed what a TypeScript project's modules mean
 - [udp_buffers_escape_memory_limit](bugs/udp_buffers_escape_memory_limit.md): Unfinished UDP datagrams escaped the memory limit
 - [unaccepted_connections_escape_memory_limit](bugs/unaccepted_connections_escape_memory_limit.md): Unaccepted connections escaped the memory limit
@@ -666,11 +708,13 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [up_with_fewer_workers_never_serves](bugs/up_with_fewer_workers_never_serves.md): A cluster that was started with fewer workers never served
 - [upgrade_cannot_open_cluster_folder](bugs/upgrade_cannot_open_cluster_folder.md): A folder from 7415300 could not be opened
 - [upgrade_refuses_plain_http_and_succeeds](bugs/upgrade_refuses_plain_http_and_succeeds.md): An upgrade shut out every client of plain HTTP
+- [upgraded_sandbox_writes_to_wrong_log_group](bugs/upgraded_sandbox_writes_to_wrong_log_group.md): Sandboxes that were started during an upgrade wrote to the wrong log group
 - [upload_fails_on_busy_bucket](bugs/upload_fails_on_busy_bucket.md): An upload failed on a busy bucket, and waited long for a hung one
 - [url_body_sent_as_json_text](bugs/url_body_sent_as_json_text.md): A URL sent a result's JSON text as its body
 - [url_response_headers_bloat_frontend](bugs/url_response_headers_bloat_frontend.md): A URL's 16 KB of headers could become 15 MB, uncharged
 - [vacated_cgroups_outlast_the_load](bugs/vacated_cgroups_outlast_the_load.md): Vacated cgroups outlasted the load by minutes
 - [version_without_template_stays_pending](bugs/version_without_template_stays_pending.md): Beyond its tenant's share of templates, a SnapStart version stayed `Pending`
+- [vpc_config_is_only_stored](bugs/vpc_config_is_only_stored.md): `VpcConfig` was accepted, and protected nothing
 - [wait_for_owner_is_blamed_on_function](bugs/wait_for_owner_is_blamed_on_function.md): A wait for the owner was reported as the function's timeout
 - [waking_worker_deposes_owner](bugs/waking_worker_deposes_owner.md): A worker that woke from a pause deposed a healthy owner
 - [watched_socket_stalls_worker](bugs/watched_socket_stalls_worker.md): A much-watched socket stalled the worker
@@ -680,5 +724,6 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [worker_without_stores_starts_replaced_runtime](bugs/worker_without_stores_starts_replaced_runtime.md): A worker that came back while the stores were down started a replaced runtime
 - [worker_without_stores_stops_cold_starts](bugs/worker_without_stores_stops_cold_starts.md): One worker that reached no store failed every cold start
 - [workers_pause_in_cold_start_is_blamed_on_function](bugs/workers_pause_in_cold_start_is_blamed_on_function.md): A worker's pause during a cold start was reported as the function's timeout
+- [workspace_members_are_deployed_as_copies](bugs/workspace_members_are_deployed_as_copies.md): A workspace's members were deployed as copies, and loaded twice
 - [zip_takes_controls_memory](bugs/zip_takes_controls_memory.md): A legal zip took 14 times its size of a control node's memory
 - [zips_being_fetched_fill_the_disk](bugs/zips_being_fetched_fill_the_disk.md): Zips that were being fetched filled a small disk for code

@@ -36,3 +36,13 @@ These are single runs of `onsale` at 29afbeca, at the default scale and length, 
 | The same, `alias-move` | 2,087 | 12 | None |
 | The same, `hostile` | 2,055 | 29 | None |
 | `--checkout fastify --stretch 0.2 --scale 0.05` | 958 | 93 | None |
+
+## Costs that have yet to be timed against 0.3.0
+
+| Fix | Cost |
+|---|---|
+| [A paused owner](bugs/frozen_owner_serves_old_configuration.md) | On several machines, a round trip for each lease. About 30 ms if no other machine answers |
+| [Unsent lines](bugs/unsent_lines_go_with_their_worker.md) | Lines cross the network twice |
+| [Added machines](bugs/added_machine_is_open_to_functions.md) | A question to the worker for each outbound connection |
+| [Disabled mappings](bugs/disabled_mapping_polls_on.md) | A question to the owner for each batch |
+| [Names in Node's clones](bugs/small_differences_of_clones.md) | About 1 s of CPU for each Fastify template |
