@@ -10,10 +10,11 @@ use model::MAX_CLOCK_SKEW_MS;
 use wire::report_failure;
 
 use crate::directory::Directory;
+use crate::limits::Rules;
 use crate::segment::Segment;
 use crate::shard::{Position, Shard, join_numbers, parse_numbers};
 use crate::storage::Storage;
-use crate::tuning::{DELETION_DELAY, EXPIRY_INTERVAL, SHARDS, SWEEP_INTERVAL};
+use crate::tuning::{DELETION_DELAY, EXPIRY_INTERVAL, RULES_INTERVAL, SHARDS, SWEEP_INTERVAL};
 
 /// A marker says how far segments have been deleted. Without it they would seem lost once the retention was raised.
 const MARKER_PREFIX: &str = "expired-";
@@ -54,9 +55,23 @@ pub fn remember_horizon(storage: Arc<Storage>, file: PathBuf) -> impl Future<Out
 pub async fn expire(storage: &Storage, shard: Shard) -> Result<()> {
     let objects = storage.bucket.list(&shard.segments()).await?;
     let names = || objects.iter().filter_map(|object| object.location.filename());
-    let until = Position::at(storage.horizon_by(&(storage.rules)(shard)).unix_ms().saturating_sub(GRACE_MS));
-    let segments = names().filter_map(|name| Segment::parse(shard, name));
-    let expired: Vec<_> = segments.filter(|segment| segment.bounds.last <= until).collect();
+    let expired_by = |rules: &Rules| {
+        let until = Position::at(storage.horizon_by(rules).unix_ms().saturating_sub(GRACE_MS));
+        let segments = names().filter_map(|name| Segment::parse(shard, name));
+        Vec::from_iter(segments.filter(|segment| segment.bounds.last <= until))
+    };
+    let (listed_ms, mut rules) = ((storage.clock)(), (storage.rules)(shard));
+    if expired_by(&rules).is_empty() {
+        return Ok(());
+    }
+    // A restore brings old segments, whose groups only rules from after the listing are sure to know.
+    for _ in 0..3 {
+        if rules.as_of_ms < listed_ms {
+            tokio::time::sleep(RULES_INTERVAL).await;
+        }
+        rules = (storage.rules)(shard);
+    }
+    let expired = if rules.as_of_ms >= listed_ms { expired_by(&rules) } else { Vec::new() };
     let Some(last) = expired.iter().map(|segment| segment.bounds.last).max() else { return Ok(()) };
     for segment in expired {
         storage.delete(&segment.key()).await?;

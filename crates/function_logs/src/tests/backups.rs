@@ -143,3 +143,15 @@ async fn and_keeps_the_backups_lines_though_the_old_cluster_has_erased_those_bet
 
     assert_eq!(read(&new.node(), all()).await, ["saved", "later"]);
 }
+
+#[tokio::test]
+async fn rules_from_before_a_restore_expire_none_of_its_segments() {
+    let cluster = Cluster::with_lines(&["restored"]).await;
+    let (node, segments) = (cluster.node(), cluster.segments().len());
+    cluster.skip(8 * DAY_MS);
+    cluster.rules.send_replace(Rules { as_of_ms: (node.storage.clock)() - 1000, ..Rules::default() });
+
+    retention::expire(&node.storage, Shard::of(LOG)).await.unwrap();
+
+    assert_eq!(cluster.segments().len(), segments);
+}
