@@ -525,6 +525,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [partial_ofd_lock_is_refused](bugs/partial_ofd_lock_is_refused.md): An open file could not lock part of itself
 - [partition_stays_with_deposed_leader](bugs/partition_stays_with_deposed_leader.md): A partition stayed with a deposed leader
 - [paused_alias_keeps_anothers_events_from_expiring](bugs/paused_alias_keeps_anothers_events_from_expiring.md): At a concurrency of 0, one alias's event kept another's from expiring
+- [paused_control_erases_restored_logs](bugs/paused_control_erases_restored_logs.md): A control node that was paused during a restore deleted the restored logs
 - [paused_control_fails_successors_pull](bugs/paused_control_fails_successors_pull.md): A paused control node failed its successor's pull
 - [paused_dispatcher_undoes_redrive](bugs/paused_dispatcher_undoes_redrive.md): A dispatcher that woke from a pause undid a redrive
 - [paused_frontend_runs_expired_invoke](bugs/paused_frontend_runs_expired_invoke.md): A front-end that woke ran invokes whose deadlines had long passed

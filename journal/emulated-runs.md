@@ -98,6 +98,21 @@ These ran as root, one or two at a time, on builds without LTO, while the host's
 | 2f9e8eed | `test_blame.py` | Stopped for the host's load, after 6 had passed | 7 |
 | Just before 4bc8f7db | `pids` | Both passed | 3 |
 
+At 29afbeca, with LTO, 15 of the 25 machines finished in two hours, three or four at a time beside other work. `make test-vm` started the first four, and `tests/vm/boot` the rest. No kernel locked up.
+
+| Part | As root | As an ordinary user |
+|---|---|---|
+| `lifecycle`, 461 | 457 passed, 1 was ignored and **3 failed** | Stopped after 459 had passed and none had failed |
+| `test_small_machine.py`, `test_blame.py`, `test_cpu_shares.py`, `test_templates.py`, `test_trespass.py` | Passed | Passed |
+| `units` | Passed | |
+| `pids`, `test_system_calls.py`, `test_stalling.py` | Not run | Passed |
+| `test_bombs.py`, `test_lies.py`, `test_kernel_memory.py` | Not run | Not run |
+
+The failures are not traced. The same tests passed as an ordinary user.
+
+- `node_imports_behave_in_clones_as_in_fresh_processes`, on Node 22: the case "the loop has not started in the future" was false in one clone.
+- `a_template_that_cannot_be_cloned_says_why`, on Python 3.13 and 3.14: the reason was "it started a process that is still running", which it did not expect.
+
 ### Before that
 
 These parts ran on two to four cores each, and on builds from 29da862d to 4d999ea9. Only `units` and `pids` were started by `make test-vm` itself, and the rest by a script that picked tests.

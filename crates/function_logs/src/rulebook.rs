@@ -58,6 +58,8 @@ impl Rulebook {
         let now = (self.storage.clock)();
         let catalog = self.mirror.catch_up().await?;
         ensure!(!catalog.is_being_restored, "a restore is under way");
+        // A restore may be about to begin, and a node that is paused or cut off would not see it.
+        let has_tenants = !catalog.accounts.is_empty();
         let (earlier, limits_of) = (std::mem::take(known), self.limits_of);
         // Limits move in steps, so that a segment is not rewritten for each line that ends.
         let step_ms = now - now % PRUNING_PERIOD_MS;
@@ -73,7 +75,7 @@ impl Rulebook {
             let from_ms = trusted_from(&self.storage, incarnation, has_retentions).await?;
             *trusted_from_ms = Some((has_retentions, from_ms));
         }
-        let is_trusted = trusted_from_ms.is_some_and(|(_, from_ms)| from_ms <= now);
+        let is_trusted = has_tenants && trusted_from_ms.is_some_and(|(_, from_ms)| from_ms <= now);
         self.rules.send_modify(|all| {
             for (rules, tenants) in all.iter_mut().zip(shards) {
                 rules.as_of_ms = if is_trusted { now } else { 0 };
