@@ -98,11 +98,11 @@ These ran as root, one or two at a time, on builds without LTO, while the host's
 | 2f9e8eed | `test_blame.py` | Stopped for the host's load, after 6 had passed | 7 |
 | Just before 4bc8f7db | `pids` | Both passed | 3 |
 
-At 29afbeca, with LTO, 15 of the 25 machines finished in two hours, three or four at a time beside other work. `make test-vm` started the first four, and `tests/vm/boot` the rest. No kernel locked up.
+At 29afbeca, with LTO, 16 of the 25 machines finished in two hours, three or four at a time beside other work. `make test-vm` started the first four, and `tests/vm/boot` the rest. No kernel locked up.
 
 | Part | As root | As an ordinary user |
 |---|---|---|
-| `lifecycle`, 461 | 457 passed, 1 was ignored and **3 failed** | Stopped after 459 had passed and none had failed |
+| `lifecycle`, 461 | 457 passed, 1 was ignored and **3 failed** | 460 passed and 1 was ignored |
 | `test_small_machine.py`, `test_blame.py`, `test_cpu_shares.py`, `test_templates.py`, `test_trespass.py` | Passed | Passed |
 | `units` | Passed | |
 | `pids`, `test_system_calls.py`, `test_stalling.py` | Not run | Passed |

@@ -50,3 +50,8 @@ A model that had written none of this followed the runbooks on six network names
 
 The error rate is compared with that at the command's start, since a fixed limit would block a rollback. A tenant whose errors jump by a tenth of all
 invokes can therefore stop a rollout, which goes on when it is run again. An idle cluster shows no errors, so try a release on one that has traffic.
+
+## From a real 0.3.0
+
+`lanternfish-lab run upgrade --from` a build of 4340c6d8 ran once, with seed 223307777, on a lightly optimized build of 8e5e4885 and a small change to the expiry of logs. An upgrade, a rollback and a second upgrade took 53 to 61 s each.
+None of 255,566 invokes failed, none of 32,349 events was lost, and the longest wait was 209 ms.
