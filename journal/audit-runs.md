@@ -450,3 +450,11 @@ a slowed front-end's timing is not judged, nor is the time left under a skewed c
 Six more clusters, each aimed at one lead, gave four bugs.
 
 The project's own audit allows an answer 1 s past its timeout, for its Python clients' delays. It did so in 0.1.0 too, so that was never eased.
+
+## A record at 29afbeca
+
+A model that had written no product code made 11 runs, with seeds 901 to 911: 100,603 invokes and 209 faults. Its 70 checks and probes reached 188 of the 334 listed promises, many in one clause only, and each check caught a planted fault.
+None found a lost event, change or readable log line, a passed limit, a stale version or a false success. Every run broke at least one check. The bugs were [a new domain](bugs/granted_domain_is_taken_for_the_api.md),
+[a dead connection](bugs/change_waits_on_a_dead_connection.md), [large headers](bugs/large_headers_are_accepted.md), [a false notice](bugs/old_disk_logs_a_death.md) and [a hidden error](bugs/own_error_is_hidden_on_a_full_worker.md).
+Two runs were starved, at a load over 170, and their 11 and 14 broken checks were not traced; in one, a function was billed 11 invokes for 10 witnessed runs. Between runs the checker was changed to excuse slow readers and refusals after a `GOAWAY`.
+Queues, images, upgrades and backups were not part of it.
