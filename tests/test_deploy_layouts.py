@@ -45,6 +45,25 @@ def test_an_ignored_file_that_a_packages_build_writes_is_deployed(cli, folder):
     assert deployed(cli) == ["common/built.py"]
 
 
+def test_so_is_one_that_it_writes_elsewhere_though_an_ignored_copy_lies_among_its_sources(cli, folder):
+    cli("init")
+    setup = (
+        "import pathlib, setuptools.command.build_py as it\n"
+        "class Build(it.build_py):\n"
+        "    def run(self):\n"
+        "        super().run()\n"
+        "        pathlib.Path(self.build_lib, 'common/built.py').write_text('AT = 1')\n"
+        "__import__('setuptools').setup(cmdclass={'build_py': Build})"
+    )
+    sources = {f"src/common/{name}.py": "AT = 1" for name in ["__init__", "built", "laptop"]}
+    files = {"setup.py": setup, ".lanternfishignore": "built.py\nlaptop.py", "requirements.txt": "."}
+    write(folder, files | sources | {"pyproject.toml": SETUPTOOLS.format("common")})
+    answer_with(folder, FILES.format("common/*"))
+
+    assert deployed(cli) == ["common/__init__.py", "common/built.py"]
+    assert all((folder / name).exists() for name in sources)
+
+
 def test_a_file_can_be_included_from_a_folder_that_is_left_out(cli, folder):
     cli("init")
     run("git", "init", "--quiet", cwd=folder)
@@ -131,6 +150,12 @@ def test_a_typescript_function_can_be_sent_as_text_and_choose_a_file_by_its_whol
     deploy_typescript(tenant, folder, {"index.ts": handler, "words/en.json": ["hello"]})
 
     assert cli("invoke")["result"] == [4, ["hello"]]
+
+
+def test_typescript_keeps_a_string_that_looks_like_a_call_of_esbuilds_helper(tenant, cli, folder):
+    deploy_typescript(tenant, folder, {"index.ts": "export const handler = async () => 'def __name(self):'"})
+
+    assert cli("invoke")["result"] == "def __name(self):"
 
 
 @pytest.mark.parametrize(
@@ -275,8 +300,23 @@ def test_dependencies_that_would_be_read_wrongly_are_refused(tenant, cli, folder
             },
             "A1",
         ),
-        pytest.param(
+        (
             "import './env'; import './a'; import { db as result } from 'settings'",
+            {"a.ts": "import './b'", "b.ts": "import './a'"},
+            "prod",
+        ),
+        (
+            "import { list } from './list'; import './env'; import './a'; import { db } from 'settings'; export const result = [list, db]",
+            {
+                "list.ts": "export const list: string[] = []",
+                "a.ts": "import { list } from './list'; import './b'; import './c'; list.push('a')",
+                "b.ts": "import { list } from './list'; import './index'; list.push('b')",
+                "c.ts": "import { list } from './list'; list.push('c')",
+            },
+            [["b", "c", "a"], "prod"],
+        ),
+        pytest.param(
+            "import './a'; import './env'; import { db as result } from 'settings'",
             {"a.ts": "import './b'", "b.ts": "import './a'"},
             "prod",
             marks=pytest.mark.xfail(
@@ -291,7 +331,9 @@ def test_dependencies_that_would_be_read_wrongly_are_refused(tenant, cli, folder
         "shared_by_later_imports",
         "common_js",
         "cycle",
-        "beside_a_cycle",
+        "before_a_cycle",
+        "before_a_cycle_through_the_handler",
+        "after_a_cycle",
     ],
 )
 def test_a_typescript_project_that_is_split_means_the_same(tenant, cli, folder, handler, files, due):

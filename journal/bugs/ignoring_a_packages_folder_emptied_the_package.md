@@ -8,8 +8,9 @@
 
 **Fix:** What leaves a package is named, and a package of which nothing would be left is refused. A `!` pattern includes from a folder only if it spells that folder out. Old builds are not searched, and of equal sources any that is ignored decides.
 
-**Left:** If a build writes a module elsewhere, and an ignored file of the same name and bytes lies among the sources, the module is left out too. It is named, and `!` includes it. Build tools copy sources to the same place, so the two can't be told apart there.
+**A bug of that fix:** If a build wrote a module elsewhere, and an ignored file of the same name and bytes lay among the sources, the module was left out too. Build tools copy sources to the same place, so the two can't be told apart there.
+Such a package is now built again, from a copy without the ignored files, and what still comes out the same stays.
 
-**Test:** `test_deploy_layouts.py::test_a_package_whose_files_are_all_ignored_is_refused`, and new cases in the tests of those fixes.
+**Test:** `test_deploy_layouts.py::test_a_package_whose_files_are_all_ignored_is_refused`, `test_so_is_one_that_it_writes_elsewhere_though_an_ignored_copy_lies_among_its_sources`, and new cases in the tests of those fixes.
 
-**Cost:** Such a project must write `/common/`.
+**Cost:** Such a project must write `/common/`. A package that would have held an ignored file is built twice.

@@ -13,11 +13,13 @@
 | Take the order from the bundle's text | Built, and wrong: esbuild prints a module's imports after all of its dependencies |
 | A loader with an `await import()` for each part | Built, and [a model broke it](split_typescript_ran_callbacks_between_modules.md) |
 | Turn each `import` of a package into `await import()` | It loses live bindings, and the error for a name that a package lacks |
-| Compile each file alone | Imports without extensions, `paths` and re-exported types would all need rewriting |
+| Compile each file alone, with the others as externals | Built as a prototype, and run on six small projects. It mended the order after a cycle, and broke three that a bundle runs: a re-exported type gave a `SyntaxError`, a computed import found no file, and an `import()` of CommonJS lost its names |
 
-**Left:** A project stays one bundle, whose packages load first, if it has a cycle of modules, a computed import, or an `import()` of CommonJS or of a module with `export * from` a package. Splitting those was built, and changed other things. Compiling each file alone is still to be tried.
+**Left:** From the first cycle on, modules stay in the handler's part, so the packages that come after it load before them. What is imported before the cycle, as settings usually are, runs in order.
+A project stays one bundle if it has a computed import, an `import()` beside a cycle, or one of CommonJS or of a module with `export * from` a package. Splitting those was built, and changed other things.
+A refusal would stop most projects with a cycle, which nearly always work: nothing shows whether a package depends on what a module did.
 In a split project, a module with such an `export *` runs just before its first importer.
 
-**Test:** `test_deploy_layouts.py::test_typescript_modules_and_packages_run_in_the_order_of_their_imports`. The case `beside_a_cycle` of `test_a_typescript_project_that_is_split_means_the_same` is expected to fail.
+**Test:** `test_deploy_layouts.py::test_typescript_modules_and_packages_run_in_the_order_of_their_imports`. The case `after_a_cycle` of `test_a_typescript_project_that_is_split_means_the_same` is expected to fail.
 
 **Cost:** A second run of esbuild, and up to two files to load for each module. Neither was timed.

@@ -2,7 +2,7 @@
 //! most pack what git ignores too. It still sees those files, since it may need a README that nobody wants deployed.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ffi::OsString;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -16,23 +16,24 @@ use super::local_copies::{LocalCopies, is_build_base};
 use crate::tenant::ignore_rules::{Rules, Verdict};
 
 /// Returns the sources of what it took out, but for hidden files. What the build wrote after it `began` stays, as a file of
-/// its version does.
+/// its version does. So does what is still the same in the folder that `build_without` fills, when it lacks those sources.
 pub fn remove(
     package: &Installed,
     project: &Path,
     stage: &Path,
     copies: &LocalCopies,
     began: SystemTime,
+    build_without: impl FnOnce(&Path, &[&Path]) -> Result<PathBuf>,
 ) -> Result<Vec<PathBuf>> {
     let Some(folder) = package.source.as_ref().filter(|_| package.is_from_folder) else {
         return Ok(Vec::new());
     };
     let folder = &folder.canonicalize()?;
     let top = if folder.starts_with(project) { project } else { folder };
-    let (sources, mut removed, mut is_any_left) = (files_by_name(folder), Vec::new(), false);
+    let (sources, mut ignored, mut is_any_left) = (files_by_name(folder), BTreeMap::new(), false);
     let mut judge = Judge { rules: [(top.into(), Rules::around(top)?.within(top)?)].into() };
-    package.retain_files(|path| {
-        let (Some(name), Ok(bytes)) = (path.file_name(), fs::read(stage.join(path))) else { return Ok(true) };
+    'files: for path in package.files()? {
+        let (Some(name), Ok(bytes)) = (path.file_name(), fs::read(stage.join(&path))) else { continue };
         let shared =
             |source: &Path| source.iter().rev().zip(path.iter().rev()).take_while(|(a, b)| a == b).count();
         let mut same: Vec<_> = sources.get(name).into_iter().flatten().collect();
@@ -45,21 +46,30 @@ pub fn remove(
             let packed: Vec<_> =
                 source.ancestors().take(shared(source)).take_while(|it| *it != top).collect();
             if !(began..=SystemTime::now()).contains(&modified) && judge.leaves_out(&packed)? {
-                let is_hidden = path.iter().any(|name| name.as_encoded_bytes().starts_with(b"."));
-                removed.extend((!is_hidden).then(|| source.strip_prefix(project).unwrap_or(source).into()));
-                return Ok(false);
+                ignored.insert(path, source.as_path());
+                continue 'files;
             }
         }
         // A script or a compiled module has no source of its name.
         is_any_left |= best.is_some();
-        Ok(true)
-    })?;
+    }
+    let is_shown = |path: &PathBuf| !path.iter().any(|name| name.as_encoded_bytes().starts_with(b"."));
+    // A build that fails without them has not made them.
+    if ignored.keys().any(is_shown)
+        && let Ok(built) = build_without(folder, &Vec::from_iter(ignored.values().copied()))
+    {
+        let before = ignored.len();
+        ignored.retain(|path, _| fs::read(built.join(path)).ok() != fs::read(stage.join(path)).ok());
+        is_any_left |= ignored.len() < before;
+    }
+    package.remove_files(|path| ignored.contains_key(path))?;
+    ignored.retain(|path, _| is_shown(path));
     ensure!(
-        is_any_left || removed.is_empty(),
+        is_any_left || ignored.is_empty(),
         "every file of the package {} is ignored. To ignore only its folder, give that folder's whole path, as in `/libs/`",
         package.name
     );
-    Ok(removed)
+    Ok(ignored.into_values().map(|source| source.strip_prefix(project).unwrap_or(source).into()).collect())
 }
 
 fn files_by_name(folder: &Path) -> HashMap<OsString, Vec<PathBuf>> {

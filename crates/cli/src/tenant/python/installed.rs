@@ -78,15 +78,19 @@ impl Installed {
         Ok(notes.iter().filter(|path| path.exists()).try_for_each(fs::remove_file)?)
     }
 
-    /// Deletes those of its files, but for its metadata, that `keeps` refuses. Their paths are relative to the stage.
-    pub fn retain_files(&self, mut keeps: impl FnMut(&Path) -> Result<bool>) -> Result<()> {
+    /// Its files, but for its metadata. Their paths are relative to the stage.
+    pub fn files(&self) -> Result<Vec<PathBuf>> {
+        let record = files::read(&self.metadata.join("RECORD"))?;
+        let paths = record.lines().map(recorded_path);
+        Ok(paths.filter(|path| !self.metadata.with_file_name(path).starts_with(&self.metadata)).collect())
+    }
+
+    pub fn remove_files(&self, is_unwanted: impl Fn(&Path) -> bool) -> Result<()> {
         let (record, mut kept) = (self.metadata.join("RECORD"), String::new());
         for line in files::read(&record)?.lines() {
-            // The last two fields are a hash and a size. A path with a comma is in quotes.
-            let path =
-                line.rsplitn(3, ',').last().unwrap_or_default().trim_matches('"').replace("\"\"", "\"");
+            let path = recorded_path(line);
             let file = self.metadata.with_file_name(&path);
-            if file.starts_with(&self.metadata) || keeps(Path::new(&path))? {
+            if !is_unwanted(&path) {
                 kept += &format!("{line}\n");
             } else {
                 fs::remove_file(&file)?;
@@ -101,6 +105,11 @@ impl Installed {
     pub fn supports(&self, python: &Version) -> bool {
         self.pythons.as_ref().is_none_or(|pythons| pythons.contains(python))
     }
+}
+
+/// The last two fields are a hash and a size. A path with a comma is in quotes.
+fn recorded_path(line: &str) -> PathBuf {
+    line.rsplitn(3, ',').last().unwrap_or_default().trim_matches('"').replace("\"\"", "\"").into()
 }
 
 /// The values of a field in one of a wheel's own files. A description, in any encoding, may follow the fields.

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use reqwest::Url;
 
 use super::pyproject::{self, Pyproject, own_folders};
@@ -74,6 +74,13 @@ impl LocalCopies {
             }
         }
         Ok(())
+    }
+
+    /// Fails for a file that the copy has only by a link to its folder, as that is the original.
+    pub fn remove(&self, original: &Path) -> Result<()> {
+        let copy = self.copy_of(original);
+        ensure!(self.holds(&copy.with_file_name("").canonicalize()?), "{} has no copy", original.display());
+        Ok(fs::remove_file(copy)?)
     }
 
     pub fn holds(&self, folder: &Path) -> bool {

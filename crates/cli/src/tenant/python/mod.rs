@@ -12,7 +12,7 @@ mod pyproject;
 mod requirements;
 
 use std::collections::BTreeSet;
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::time::SystemTime;
@@ -136,12 +136,13 @@ fn install_once(
         .iter()
         .filter(|it| it.is_from_folder)
         .filter_map(|it| it.source.as_ref()?.canonicalize().ok());
-    rebuild(sources.collect(), reinstall, &mut copies)?;
+    rebuild(sources.collect(), copy_of(&reinstall), &mut copies)?;
     for source in installed.iter_mut().filter_map(|package| package.source.as_mut()) {
         *source = copies.to_originals(&source.to_string_lossy()).into();
     }
     for package in &installed {
-        let removed = ignored_files::remove(package, folder, stage, &copies, began)?;
+        let again = |source: &Path, files: &[&Path]| build_without(source, files, &reinstall, stage);
+        let removed = ignored_files::remove(package, folder, stage, &copies, began, again)?;
         note_left_out(&format!("is ignored in {}", package.name), &removed, progress);
     }
     Installed::all_in(stage)?.iter().try_for_each(|package| package.forget_local_source(&copies))?;
@@ -181,6 +182,19 @@ fn rebuild(folders: BTreeSet<PathBuf>, mut uv: Command, copies: &mut LocalCopies
     }
     copies.make()?;
     output(uv.args(["--no-deps", "--reinstall"])).map(drop)
+}
+
+/// Builds a package from a copy that lacks some of its files. Returns where it is installed, which is not in the stage.
+fn build_without(folder: &Path, files: &[&Path], uv: &Command, stage: &Path) -> Result<PathBuf> {
+    let scratch = tempfile::tempdir_in(stage.with_file_name(""))?.keep();
+    let (target, mut copies) = (scratch.join("stage"), LocalCopies::new(scratch.join("copies")));
+    let copy = copies.add(folder.into())?;
+    copies.make()?;
+    BTreeSet::from_iter(files).into_iter().try_for_each(|file| copies.remove(file))?;
+    fs::create_dir(&target)?;
+    let mut uv = copy_with(uv, |argument| if argument == stage { target.as_os_str() } else { argument });
+    output(uv.args(["--no-deps", copy.as_str()]))?;
+    Ok(target)
 }
 
 /// Saves a list beside the stage. Returns the arguments that give it to uv.
@@ -252,8 +266,13 @@ fn install_command(program: &Path, runtime: Runtime, folder: &Path, stage: &Path
 }
 
 fn copy_of(command: &Command) -> Command {
+    copy_with(command, |argument| argument)
+}
+
+fn copy_with<'a>(command: &'a Command, change: impl Fn(&'a OsStr) -> &'a OsStr) -> Command {
     let mut copy = Command::new(command.get_program());
-    copy.args(command.get_args()).current_dir(command.get_current_dir().unwrap_or(Path::new(".")));
+    copy.args(command.get_args().map(change))
+        .current_dir(command.get_current_dir().unwrap_or(Path::new(".")));
     for (name, value) in command.get_envs() {
         match value {
             Some(value) => copy.env(name, value),

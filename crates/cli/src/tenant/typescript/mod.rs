@@ -183,10 +183,13 @@ fn run_esbuild(
     if let Some(order) = Order::of(&text, &found).filter(|_| *is_module) {
         order.split(&mut esbuild(), &bundle, &report)?;
     }
+    // Where the sources have that text themselves, it can't be told from the helper's calls.
+    let has_name = |input| files::read(&folder.join(input)).is_ok_and(|it| it.contains("__name("));
+    let keeps_helper = inputs.iter().any(has_name);
     for path in order::parts_of(&bundle)?.into_iter().chain([bundle.with_added_extension("map"), bundle]) {
         if path.extension().is_some_and(|extension| extension == "map") {
             make_map_portable(&path, &folder, stage)?;
-        } else {
+        } else if !keeps_helper {
             let text = fs::read_to_string(&path)?;
             fs::write(path, text.replace(" __name(", NAMING).replace("\n__name(", &format!("\n{NAMING}")))?;
         }

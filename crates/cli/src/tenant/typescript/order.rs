@@ -54,8 +54,9 @@ enum Step<'a> {
 pub struct Order<'a>(Vec<(&'a str, Vec<Step<'a>>)>);
 
 impl<'a> Order<'a> {
-    /// `None` if the whole bundle has the right order, or if parts would change more than they mend: with a cycle, a computed
-    /// import, or an `import()` of a module whose names are known only as it runs.
+    /// `None` if the whole bundle has the right order, or if parts would change more than they mend: with a computed import,
+    /// or an `import()` beside a cycle or of a module whose names are known only as it runs. From the first cycle on, modules
+    /// stay in the handler's part.
     pub fn of(bundle: &'a str, report: &'a Report) -> Option<Self> {
         let handler = report.outputs.values().find_map(|output| output.entry_point.as_deref())?;
         // The report also lists imports that were only for types. The bundle has the others, under each module's name.
@@ -71,12 +72,14 @@ impl<'a> Order<'a> {
         let walk = |first| {
             let mut walk =
                 Walk { report, packages: packages.clone(), has_finished: HashMap::new(), order: Vec::new() };
-            walk.visit(first)?;
-            walk.order.pop();
-            Some(walk)
+            let is_whole = walk.visit(first).is_some();
+            walk.order.truncate(walk.order.len() - usize::from(is_whole));
+            (walk, is_whole)
         };
-        let Walk { order, packages: later, .. } = walk(handler)?;
-        if later.is_empty() && order.is_sorted_by_key(|step| matches!(step, Step::Module(_))) {
+        let (Walk { order, packages: later, .. }, is_whole) = walk(handler);
+        let is_module = |step: &Step| matches!(step, Step::Module(_));
+        if later.is_empty() && order.is_sorted_by_key(is_module) || !is_whole && !order.iter().any(is_module)
+        {
             return None;
         }
         let imports = report.inputs.values().flat_map(|module| &module.imports);
@@ -90,8 +93,12 @@ impl<'a> Order<'a> {
             return None;
         }
         let has_part = |step: &Step| !matches!(step, Step::Module(module) if barrels.contains(module));
-        let steps = |first| Some((first, walk(first)?.order.into_iter().filter(has_part).collect()));
-        [handler].into_iter().chain(later).map(steps).collect::<Option<_>>().map(Self)
+        let steps = |first| {
+            let (walk, is_whole) = walk(first);
+            // What a later import shares with the rest of a cycle would get a part, and run out of turn.
+            (is_whole || later.is_empty()).then(|| (first, walk.order.into_iter().filter(has_part).collect()))
+        };
+        [handler].into_iter().chain(later.iter().copied()).map(steps).collect::<Option<_>>().map(Self)
     }
 
     /// Puts the handler's part in the bundle's place, and the others beside it.
