@@ -37,6 +37,8 @@ These are single runs of `onsale` at 29afbeca, at the default scale and length, 
 | The same, `hostile` | 2,055 | 29 | None |
 | `--checkout fastify --stretch 0.2 --scale 0.05` | 958 | 93 | None |
 
+At ebcccfbf, also once each, the Python sale reached 2,077 runs with a p99 of 9 ms, and that Fastify one 1,012 with 66 ms. Neither failed anybody.
+
 ## Costs that have yet to be timed against 0.3.0
 
 | Fix | Cost |

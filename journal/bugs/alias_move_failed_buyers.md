@@ -10,3 +10,5 @@ The earlier one counted no files at all. Neither run's errors were kept, so this
 **Fix:** The ledger gave way to [seats that the files hold](../open-files.md#seats-that-the-files-hold), of which there are 5,280. Five moves at full size then failed nobody. Nor did one more before 0.4.0, whose p99 was 12 ms in the ramp.
 
 **Test:** `test_two_sales_in_a_row_through_a_url_with_a_hotfix`, which is small, and `crates/scheduler/tests/partition/alias_moves.rs`.
+
+**Cost:** A worker has only as many seats as its open files hold.

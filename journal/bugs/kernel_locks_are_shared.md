@@ -12,3 +12,5 @@ Open.
 Before Linux 6.18 a quota can also pause a process that holds the lock. `tests/hostile/test_stalling.py` passes on an emulated 6.1, but no sale has been measured there.
 
 **Test:** `test_a_frozen_sandbox_serves_an_invoke_while_the_lock_is_busy`, expected to fail. A library stands in for the lock's holder, since a real one would stall the whole machine.
+
+**Cost:** The quotas that were kept hold a hog below the cores that it could have used.

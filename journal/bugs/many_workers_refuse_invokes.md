@@ -16,3 +16,5 @@ The lab gives each front-end an equal share, however little CPU or network it ha
 On one machine, 50 worker processes at 10,000 invokes a second refused none of 730,000, with no violation. So the number of workers alone refuses nothing at that size. The full size can't be run there.
 
 **Test:** `a_full_link_thread_is_given_a_neighbours_invoke_next_and_never_sees_the_floods_excess`, and the lab's `test_overload`.
+
+**Cost:** A full link thread refuses its excess at once.

@@ -8,3 +8,5 @@
 Until it returns, a paused worker and a dead one look the same to every other node. A log that said nothing of the first would say nothing of the second, and whatever is dropped must be announced.
 
 **Test:** `functions_are_told_once_of_each_long_silence_of_their_worker_and_once_of_its_return`, and `test_a_worker_that_is_stopped_after_the_control_nodes_is_not_called_lost`.
+
+**Cost:** None, since no code changed.

@@ -23,3 +23,5 @@ So the model agrees with the machine, and **waiting gains nothing.** A buyer who
 serve 21,800 of 30,000 buyers by the end, and the limit has room for 2,100 more to wait. Only faster starts or a higher limit would help.
 
 **Test:** `a_sale_that_needs_sandboxes_twice_as_fast_as_they_are_made_refuses_nobody` in `crates/proof/src/stories/sales.rs`, expected to fail. It shows the refusals, and not the kernel's part in them.
+
+**Cost:** None, since the longer wait was not kept.

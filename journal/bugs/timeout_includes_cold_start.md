@@ -15,3 +15,5 @@ Refusing such an invoke at once would still not be Lambda's answer.
 What does not conflict is done. The init goes on and serves the next invoke, a queued event's handler gets its whole timeout, and a run that the platform held up is not blamed on the function.
 
 **Test:** `test_a_cold_start_takes_none_of_a_handlers_time`, expected to fail.
+
+**Cost:** None, since no code changed.

@@ -20,3 +20,5 @@ So 4,000 files, which give 940 seats, are enough. The sale that failed never had
 The last row most likely did too, by less: its median buyer waited 0.8 s, holding a slot, and a limit is only a little over twice the peak.
 
 **Test:** `a_sale_that_fills_the_seats_waits_out_a_burst_but_not_a_flood`, and the tests with 1,024 files in `tests/test_scarce_worker.py`.
+
+**Cost:** A worker has only as many seats as its open files hold, and a buyer may wait for one.
