@@ -5,9 +5,10 @@ const fs = require("node:fs");
 const net = require("node:net");
 
 const MARKS = "/tmp/imports";
-const { FIRST, RECORDER, AWS_LAMBDA_FUNCTION_NAME: NAME } = process.env;
 exports.work = 0;
 for (let number = 0; number < 30_000_000; number++) exports.work += (number * number) % 7;
+// The sharing ends where `process` was last used before the first effect, so this follows the computing.
+const { FIRST, RECORDER, AWS_LAMBDA_FUNCTION_NAME: NAME } = process.env;
 
 const mark = () => fs.appendFileSync(MARKS, "x");
 /** @type {(what: string) => Promise<unknown>} */
