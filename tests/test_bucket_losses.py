@@ -2,6 +2,7 @@
 
 import os
 import random
+import shutil
 import time
 from pathlib import Path
 
@@ -213,3 +214,49 @@ def test_one_tenants_bad_zip_is_named_and_stops_no_backup_or_restore(lose, own_c
     new.cli("restore", tmp_path / "backup", "--seal-key", old.dir / "secrets/seal.key")
     follow(tenant, new)
     eventually(lambda: tenant.http("POST", INVOKE).data == b"7")
+
+
+def test_a_backup_says_that_the_bucket_has_lost_the_end_of_a_log(own_cluster, tmp_path):
+    cluster = own_cluster(*SMALL)
+    say(printer(cluster), "lost")
+    assert "Warning" not in cluster.cli("backup", tmp_path / "whole").stdout
+    # Nothing more is written, so no later segment shows a gap.
+    cluster.cli("node", "stop", "worker-0")
+    for segment in cluster.dir.glob("data/bucket/logs/*/segments/*.v1"):
+        segment.unlink()
+
+    assert "logs lack its lines" in cluster.cli("backup", tmp_path / "short").stdout
+
+    cluster.kill_all("control")
+    assert "no control node answered" in cluster.cli("backup", tmp_path / "unchecked").stdout
+
+
+def test_a_bucket_that_went_on_from_an_earlier_backup_refuses_a_later_one(own_cluster, tmp_path):
+    cluster = own_cluster(*SMALL)
+    tenant, logs = printer(cluster), cluster.dir / "data/bucket/logs"
+
+    def start_anew():
+        cluster.down()
+        for node in cluster.description["nodes"]:
+            shutil.rmtree(node["data_dir"], ignore_errors=True)
+        cluster.cli("machine", "bootstrap")
+        cluster.up(*SMALL)
+
+    for day in "monday", "tuesday":
+        say(tenant, day)
+        cluster.cli("backup", tmp_path / day)
+    start_anew()
+    shutil.rmtree(logs)
+    cluster.cli("restore", tmp_path / "monday")
+    follow(tenant, cluster)
+    del tenant.env
+    eventually(lambda: "monday" in tenant.cli("logs", "sample", check=False).stdout)
+    start_anew()
+
+    assert "move logs/ out" in cluster.cli("restore", tmp_path / "tuesday", check=False).stderr
+
+    logs.rename(tmp_path / "logs")
+    assert "Warning" not in cluster.cli("restore", tmp_path / "tuesday").stdout
+    follow(tenant, cluster)
+    del tenant.env
+    eventually(lambda: "tuesday" in tenant.cli("logs", "sample", check=False).stdout)

@@ -12,9 +12,7 @@ Appending the lines as a migration does would have given them new positions, and
 
 **Cost:** The backups' folder needs room for the logs, and each backup reads them all. `--without-logs` leaves them out. Two chains can't be joined, so a shard that another cluster's tenants have used is left as it is, with a warning.
 
-**Left,** from a model testing stored data. A backup names a lost segment only if another follows it, so one that is taken between the loss of a log's end and the next write is short with no warning (seen once).
-A second backup that is restored into the same prefix leaves a used shard as it is, with no warning (seen once). Neither has a test or an attempt.
-Restored logs could also [be deleted by a paused node](paused_control_erases_restored_logs.md).
+**Faults in that fix:** a backup [missed the loss of a log's end](backup_hides_lost_end_of_a_log.md), a [second restore left logs out](second_restore_leaves_logs_out.md), and restored logs could [be deleted by a paused node](paused_control_erases_restored_logs.md).
 
 **Events** are open, and nothing was built. A backup can't know which of its events ran afterwards, so its restore would run most of them again. That is allowed, and is no proof: dead letters and a paused function's backlog would not have run.
 `test_a_backup_has_the_queued_events` is expected to fail.

@@ -10,4 +10,6 @@
 
 **Test:** `a_function_is_told_that_its_worker_died_though_its_old_lines_fill_its_buffer`.
 
+**Cost:** None in time, room or formats. The notice is longer, and no longer says which of the two happened.
+
 **Left:** It is dated at the copy.

@@ -8,6 +8,6 @@
 
 **Fix:** A catalog with no tenants ends no lines. Expiry also deletes only by rules that are newer than its listing. With the first change alone, the script kept all eight. It was not run with both.
 
-**Test:** `rules_from_before_a_restore_expire_none_of_its_segments` covers the second change. The first has no test of the project's own, since a line must be 200 s old to show it.
+**Test:** `a_catalog_with_no_tenants_ends_no_lines` and `rules_from_before_a_restore_expire_none_of_its_segments`.
 
 **Cost:** The logs of a cluster that has no tenant left stay until it has one again.

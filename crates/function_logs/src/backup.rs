@@ -11,12 +11,14 @@ use std::time::SystemTime;
 use anyhow::{Context, Result, bail, ensure};
 use bucket::{Bucket, Damage};
 use bytes::Bytes;
+use catalog::Etcd;
 use catalog::seal::Seal;
 use futures::{StreamExt, TryStreamExt, stream};
-use model::Settings;
+use model::{NodeConfig, Settings};
 use serde::{Deserialize, Serialize};
 
 use crate::chain::Chain;
+use crate::ledger::Ledger;
 use crate::retention;
 use crate::segment::{Fetched, Segment};
 use crate::shard::{Position, Shard};
@@ -27,7 +29,7 @@ const COPIES_AT_ONCE: usize = 8;
 const LISTINGS: usize = 10;
 
 pub struct LogBackup {
-    storage: Arc<Storage>,
+    pub(crate) storage: Arc<Storage>,
     folder: PathBuf,
 }
 
@@ -38,7 +40,18 @@ pub struct SavedLogs {
     bucket: String,
     /// For each shard, where its chain begins, and the keys of its segments.
     chains: Vec<(Position, Vec<String>)>,
+    /// Whether the bucket had lost or damaged some.
+    #[serde(default)]
+    is_short: bool,
 }
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the bucket has logs that lack some of the backup's lines, as after the restore of another backup, and the two can't be \
+     joined. To keep the bucket's, pass --without-logs. To get the backup's, stop the cluster, move logs/ out of the bucket, empty \
+     the nodes' folders in data/, and restore again"
+)]
+pub struct OtherLogs;
 
 /// What a restore has to copy into one shard.
 struct Plan {
@@ -64,6 +77,11 @@ impl LogBackup {
         Self { storage, folder: folder.into() }
     }
 
+    /// No listing shows that the end of a log is lost, so call this before [`save`](Self::save). False if no control node answers.
+    pub async fn learn_ends(&self, config: &NodeConfig, etcd: &Etcd) -> Result<bool> {
+        self.storage.heads.ask_as_command(config, etcd).await
+    }
+
     /// Copies the segments that the folder lacks. Also returns the keys of those that were left out because they are damaged or lost.
     pub async fn save(&self) -> Result<(SavedLogs, Vec<String>)> {
         let (mut chains, mut left_out) = (Vec::new(), Vec::new());
@@ -72,11 +90,15 @@ impl LogBackup {
             let keys = chain.segments.iter().map(Segment::key);
             chains.push((chain.floor, keys.filter(|key| !damaged.contains(key)).collect()));
             left_out.extend(damaged);
-            let lost = chain.gaps().filter(|end| *end > self.storage.horizon());
-            left_out.extend(lost.map(|end| format!("{}/{end}", shard.segments())));
+            let end = Some(chain.head()..self.storage.heads.of(shard).position).filter(|it| !it.is_empty());
+            // The oldest may have expired, and a full bucket takes no marker that says so.
+            let lost = chain.missing().chain(end);
+            let lost = lost.filter(|gap| gap.start > chain.floor || gap.end > self.storage.horizon());
+            left_out.extend(lost.map(|gap| format!("{}/{}", shard.segments(), gap.end)));
         }
         File::open(&self.folder)?.sync_all()?;
-        Ok((SavedLogs { bucket: self.storage.bucket.location().into(), chains }, left_out))
+        let bucket = self.storage.bucket.location().into();
+        Ok((SavedLogs { bucket, chains, is_short: !left_out.is_empty() }, left_out))
     }
 
     async fn save_shard(&self, shard: Shard) -> Result<(Chain, Vec<String>)> {
@@ -122,7 +144,7 @@ impl LogBackup {
         Ok(())
     }
 
-    /// Fails if [`restore`](Self::restore) would lack a file.
+    /// Fails if [`restore`](Self::restore) would lack a file, or with [`OtherLogs`].
     pub async fn check(&self, saved: &SavedLogs, old: &Self) -> Result<()> {
         self.plan(saved, old).await?.0.into_iter().flat_map(|plan| plan.saved).try_for_each(|segment| {
             let checked = self.read(segment)?.check(&old.storage.seal);
@@ -161,7 +183,8 @@ impl LogBackup {
 
     /// Two chains can't be joined, so a shard that has other segments is left as it is. Also says whether no line is left out.
     async fn plan(&self, saved: &SavedLogs, old: &Self) -> Result<(Vec<Plan>, bool)> {
-        let (mut plans, mut is_whole, location) = (Vec::new(), true, self.storage.bucket.location());
+        let (mut plans, mut is_whole, location) =
+            (Vec::new(), !saved.is_short, self.storage.bucket.location());
         for shard in Shard::all() {
             let (floor, keys) = saved.chains.get(shard.index()).cloned().unwrap_or_default();
             let parse = |key: &String| key.rsplit('/').next().and_then(|name| Segment::parse(shard, name));
@@ -198,11 +221,42 @@ impl LogBackup {
                 let [saved, later] =
                     [chain.segments, later].map(|all| all.into_iter().filter(|it| !covered(it)).collect());
                 plans.push(Plan { shard, floor: chain.floor, epoch, saved, saved_until, later, later_from });
-            } else {
-                is_whole &= saved.bucket == location || all().next().is_none();
+            } else if saved.bucket != location {
+                is_whole &= all().next().is_none();
+            } else if !chain.segments.is_empty() {
+                let own = Chain::choose(&listing);
+                if own.missing().any(|gap| gap.start < chain.head() && gap.end > chain.floor) {
+                    is_whole = false;
+                    continue;
+                }
+                match self.has_batches_of(&own, &chain, &old.storage.seal).await {
+                    Err(error) if error.is::<Damage>() => is_whole = false,
+                    has_them => ensure!(has_them?, OtherLogs),
+                }
             }
         }
         Ok((plans, is_whole))
+    }
+
+    /// Positions are random, so two chains that share one share all before it. From there the ledgers are compared, which outlast merges
+    /// and erasure.
+    async fn has_batches_of(&self, own: &Chain, saved: &Chain, old_seal: &Seal) -> Result<bool> {
+        let ends = HashSet::<_>::from_iter(own.segments.iter().map(|it| it.bounds.last));
+        for &segment in saved.segments.iter().rev().take_while(|it| !ends.contains(&it.bounds.last)) {
+            let (after, last) = (segment.bounds.after.max(own.floor), segment.bounds.last);
+            let wanted: Ledger = self.read(segment)?.decode(old_seal, &segment.ledger_range())?;
+            if !Ledger::default().has_arrivals_in(&wanted, after.max(own.head()), last) {
+                return Ok(false);
+            }
+            for &it in own.since(after).iter().take_while(|it| it.bounds.after < last) {
+                let part = self.storage.fetch(it, it.ledger_range()).await?;
+                let ledger: Ledger = part.decode(&self.storage.seal, &it.ledger_range())?;
+                if !ledger.has_arrivals_in(&wanted, after.max(it.bounds.after), it.bounds.last) {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
     }
 
     fn read(&self, segment: Segment) -> Result<Fetched> {

@@ -12,8 +12,10 @@ use std::io::Write;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
+use anyhow::Result;
 use catalog::Etcd;
 use catalog::seal::Seal;
+use model::NodeConfig;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
@@ -22,7 +24,7 @@ use wire::report_failure;
 
 use crate::batch::encode;
 use crate::messages::{Reply, Request};
-use crate::router::Router;
+use crate::router::{Router, call_each_once};
 use crate::shard::{Position, Shard};
 use crate::storage::Storage;
 use crate::tuning::{
@@ -182,6 +184,19 @@ impl Heads {
         if let Some(peers) = self.peers.get() {
             peers.until_all_have_dialled().await;
         }
+    }
+
+    /// The same for a command, which has no links. Says whether any control node answered.
+    pub async fn ask_as_command(&self, config: &NodeConfig, etcd: &Etcd) -> Result<bool> {
+        let mut has_answer = false;
+        for reply in call_each_once(config, &Request::Heads(Vec::new())).await? {
+            if let Reply::Heads(theirs) = reply {
+                self.merge(&theirs);
+                has_answer = true;
+            }
+        }
+        etcd.log_heads().await?.iter().for_each(|record| self.merge_encoded(record));
+        Ok(has_answer)
     }
 
     /// For a shard that has had a holder. A node that knows nothing of it has lost its disk, and those who do know may be slow.

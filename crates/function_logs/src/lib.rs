@@ -41,7 +41,7 @@ mod tests;
 mod tuning;
 mod witness;
 
-pub use backup::{LogBackup, SavedLogs};
+pub use backup::{LogBackup, OtherLogs, SavedLogs};
 pub use limits::{GroupLimits, Limit, TenantLimits};
 pub use page::{LogCursor, LogPage, StoredLine};
 pub use pattern::LogPattern;

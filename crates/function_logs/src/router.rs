@@ -15,6 +15,7 @@ use futures::future::join_all;
 use model::{NodeConfig, Role};
 use ring::digest::{SHA256, digest};
 use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::LocalSet;
 use tokio::time::{sleep, timeout};
 use wire::{Identity, Limits, Receiver, Sender};
 
@@ -26,6 +27,8 @@ use crate::tuning::{LINK_SILENCE, NODE_BYTES, READ_TIMEOUT};
 const LIMITS: Limits = Limits { max_buffered_bytes: 2 * NODE_BYTES, silence: LINK_SILENCE };
 /// A node answers within its own timeouts, so this one ends only a call to a node that is stuck.
 const CALL_TIMEOUT: Duration = Duration::from_secs(READ_TIMEOUT.as_secs() + 2);
+/// How long a command waits for a control node that may be paused or gone.
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Router {
     started: Instant,
@@ -135,6 +138,20 @@ impl Peer {
         _ = self.calls.send(Call { request: request.clone(), payload: payload.clone(), reply }).await;
         answer.await.unwrap_or(Reply::Unavailable)
     }
+}
+
+/// For a command that acts as a control node. Gives the replies of those that answer.
+pub async fn call_each_once(config: &NodeConfig, request: &Request) -> Result<Vec<Reply>> {
+    let identity = Identity::load(config)?;
+    let call = async |address| {
+        let limits = Limits { silence: COMMAND_TIMEOUT, ..LIMITS };
+        let (sender, mut receiver) = wire::link(wire::connect(&identity, address).await.ok()?, limits);
+        sender.send(&ToHolder(0, request.clone()));
+        receiver.recv().await.ok().map(|FromHolder(_, reply)| reply)
+    };
+    let calls =
+        config.topology.addresses(Role::Control).into_iter().map(|it| timeout(COMMAND_TIMEOUT, call(it)));
+    Ok(LocalSet::new().run_until(join_all(calls)).await.into_iter().flatten().flatten().collect())
 }
 
 async fn keep_linked(

@@ -27,23 +27,30 @@ const CATALOGS: &str = "logs/catalogs";
 pub type LimitsOf = fn(&Account, u64) -> Option<TenantLimits>;
 
 pub struct Rulebook {
-    pub storage: Arc<Storage>,
-    pub mirror: Mirror,
-    pub limits_of: LimitsOf,
-    pub rules: watch::Sender<[Rules; SHARDS]>,
+    storage: Arc<Storage>,
+    limits_of: LimitsOf,
+    rules: watch::Sender<[Rules; SHARDS]>,
+    known: Known,
+    /// With whether any group had a retention when it was looked up.
+    trusted_from_ms: Option<(bool, u64)>,
 }
 
 /// Each tenant's limits, with the revision of its account and the time for which they were worked out.
 type Known = HashMap<LogId, (Option<Revision>, u64, Option<Arc<TenantLimits>>)>;
 
 impl Rulebook {
-    pub async fn keep_current(self) {
-        let (mut known, mut trusted_from_ms) = (Known::new(), None);
+    pub fn new(storage: Arc<Storage>, limits_of: LimitsOf, rules: watch::Sender<[Rules; SHARDS]>) -> Self {
+        Self { storage, limits_of, rules, known: Known::new(), trusted_from_ms: None }
+    }
+
+    pub async fn keep_current(mut self, mirror: Mirror) {
         loop {
-            if let Err(error) = self.update(&mut known, &mut trusted_from_ms).await {
+            let now = (self.storage.clock)();
+            let update = async { self.update(mirror.catch_up().await?, mirror.incarnation(), now).await };
+            if let Err(error) = update.await {
                 tracing::debug!("no more log lines expire for now: {error:#}");
             }
-            let mut catalogs = self.mirror.subscribe();
+            let mut catalogs = mirror.subscribe();
             if let Ok(Ok(_)) =
                 timeout(RULES_INTERVAL, catalogs.wait_for(|it| it.is_being_restored).map_ok(drop)).await
             {
@@ -54,9 +61,14 @@ impl Rulebook {
         }
     }
 
-    async fn update(&self, known: &mut Known, trusted_from_ms: &mut Option<(bool, u64)>) -> Result<()> {
-        let now = (self.storage.clock)();
-        let catalog = self.mirror.catch_up().await?;
+    /// The catalog was current at `now`, or later.
+    pub async fn update(
+        &mut self,
+        catalog: Arc<Catalog>,
+        incarnation: Option<&[u8]>,
+        now: u64,
+    ) -> Result<()> {
+        let (known, trusted_from_ms) = (&mut self.known, &mut self.trusted_from_ms);
         ensure!(!catalog.is_being_restored, "a restore is under way");
         // A restore may be about to begin, and a node that is paused or cut off would not see it.
         let has_tenants = !catalog.accounts.is_empty();
@@ -71,7 +83,7 @@ impl Rulebook {
 
         let has_retentions = shards.iter().flat_map(HashMap::values).any(|it| it.longest_days > 0);
         if trusted_from_ms.is_none_or(|(had_retentions, _)| has_retentions && !had_retentions) {
-            let incarnation = self.mirror.incarnation().context("etcd is new")?;
+            let incarnation = incarnation.context("etcd is new")?;
             let from_ms = trusted_from(&self.storage, incarnation, has_retentions).await?;
             *trusted_from_ms = Some((has_retentions, from_ms));
         }

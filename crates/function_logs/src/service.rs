@@ -90,9 +90,7 @@ impl LogService {
             Router::start(config, Arc::default(), move |router| links_node(router).accept(accepted))?;
         _ = storage.heads.peers.set(router.clone());
         let node = node_with(router);
-        runtime.spawn(
-            Rulebook { storage: storage.clone(), mirror: mirror.clone(), limits_of, rules }.keep_current(),
-        );
+        runtime.spawn(Rulebook::new(storage.clone(), limits_of, rules).keep_current(mirror.clone()));
         runtime.spawn(storage.clone().watch_for_pauses());
         runtime.spawn(keep_shards_held(node.clone()));
         runtime.spawn(keep_announcing(node.clone(), mirror, LastLeases::new(&config.topology, ask_owners)));

@@ -23,7 +23,7 @@ use catalog::layout::Key;
 use catalog::seal::Seal;
 use catalog::versions::{Detail, Group};
 use catalog::{Change, Etcd, layout};
-use function_logs::{LogBackup, SavedLogs};
+use function_logs::{LogBackup, OtherLogs, SavedLogs};
 use futures::{StreamExt, TryStreamExt, stream};
 use model::*;
 use usage::HistoryBackup;
@@ -74,7 +74,9 @@ pub struct Saved {
     pub left_out: Vec<String>,
     /// The same for logs.
     pub logs_left_out: Vec<String>,
-    /// The same for code, each with what uses it.
+    /// True if no control node could say whether the bucket has lost the newest lines.
+    pub has_unchecked_logs: bool,
+    /// The code that the bucket has lost or damaged, each with what uses it.
     pub lost_code: Vec<String>,
 }
 
@@ -127,17 +129,18 @@ pub async fn save(
         archive.start_file(HISTORY_FILE, SimpleFileOptions::default())?;
         archive.write_all(&manifests)?;
     }
-    let mut logs_left_out = Vec::new();
+    let (mut logs_left_out, mut has_unchecked_logs) = (Vec::new(), false);
     if parts.logs {
         let saved;
         let logs = LogBackup::new(store.bucket()?.clone(), Seal::load(&config.credentials_dir)?, &folder.0);
+        has_unchecked_logs = !logs.learn_ends(config, &etcd).await?;
         (saved, logs_left_out) =
             logs.save().await.context("copying logs, which --without-logs leaves out")?;
         archive.start_file(LOGS_FILE, SimpleFileOptions::default())?;
         archive.write_all(&serde_json::to_vec(&saved)?)?;
     }
     archive.finish()?;
-    Ok(Saved { catalog, copied, left_out, logs_left_out, lost_code })
+    Ok(Saved { catalog, copied, left_out, logs_left_out, has_unchecked_logs, lost_code })
 }
 
 fn describe_lost(code: Code, catalog: &Catalog) -> String {
@@ -229,9 +232,12 @@ pub async fn restore(
         )?;
     }
     if parts.logs {
-        logs.check(&saved_logs, &old_logs).await.context(
-            "the backup's logs can't be restored; if files are missing give their folder with --code, or else pass --without-logs",
-        )?;
+        match logs.check(&saved_logs, &old_logs).await {
+            Err(error) if error.is::<OtherLogs>() => return Err(error),
+            checked => checked.context(
+                "the backup's logs can't be restored; if files are missing give their folder with --code, or else pass --without-logs",
+            )?,
+        }
     }
     revocations::inherit(store.bucket()?, &old_bucket)
         .await

@@ -41,13 +41,14 @@ impl Backup {
             .with_context(|| format!("writing in {}", folder.display()))?;
         let mut writer = BufWriter::new(draft.as_file());
         let code = self.code.beside(&self.file);
-        let Saved { catalog: saved, copied, left_out, logs_left_out, lost_code } = blobs::backup::save(
-            &config,
-            &mut writer,
-            &code,
-            Parts { history: !self.without_history, logs: !self.without_logs },
-        )
-        .await?;
+        let Saved { catalog: saved, copied, left_out, logs_left_out, has_unchecked_logs, lost_code } =
+            blobs::backup::save(
+                &config,
+                &mut writer,
+                &code,
+                Parts { history: !self.without_history, logs: !self.without_logs },
+            )
+            .await?;
         writer.into_inner().map_err(|error| error.into_error())?.sync_all()?;
         blobs::backup::verify(&config, BufReader::new(draft.reopen()?)).context("reading the backup back")?;
         draft.persist(&path)?;
@@ -65,6 +66,11 @@ impl Backup {
         }
         for key in logs_left_out {
             say!("Warning: {key} is damaged or lost in the bucket, so the backup's logs lack its lines.");
+        }
+        if has_unchecked_logs {
+            say!(
+                "Warning: no control node answered, and only they would know if the bucket had lost its newest log lines."
+            );
         }
         say!(
             "A backup has no queued events{}.",
@@ -124,7 +130,7 @@ impl Restore {
                 );
                 if !has_logs {
                     say!(
-                        "Warning: logs may be missing, unless the bucket still has them. They were left out, or it has another cluster's."
+                        "Warning: logs may be missing, unless the bucket still has them. They were left out or lost, or it has another cluster's."
                     );
                 }
                 if lengthened > 0 {

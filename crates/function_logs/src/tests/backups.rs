@@ -3,9 +3,12 @@
 use std::sync::atomic::AtomicUsize;
 
 use futures::{StreamExt, stream};
+use model::{Account, Catalog, TenantId};
 
 use super::*;
-use crate::{LogBackup, SavedLogs};
+use crate::rulebook::Rulebook;
+use crate::segment::Segment;
+use crate::{LogBackup, OtherLogs, SavedLogs};
 
 impl Cluster {
     fn backup(&self, folder: &tempfile::TempDir, fault: Option<(Fault, usize)>) -> LogBackup {
@@ -33,6 +36,21 @@ impl Cluster {
                 return is_whole;
             }
         }
+    }
+
+    /// Prints until the shard's first segment is a merged one, and its inputs are gone. Returns the lines.
+    async fn print_until_merged(&self) -> Vec<String> {
+        let (node, texts) = (self.node(), Vec::from_iter((0..MERGE_FAN_IN).map(|number| number.to_string())));
+        for text in &texts {
+            self.print(&node, 9, text).await;
+        }
+        let holder = node.holder(Shard::of(LOG)).await.unwrap();
+        holder.chain.subscribe().wait_for(|chain| chain.segments[0].level > 0).await.unwrap();
+        while self.segments().len() > holder.chain.borrow().segments.len() {
+            sweep(&node).await;
+        }
+        holder.end();
+        texts
     }
 
     async fn with_lines(texts: &[&str]) -> Self {
@@ -83,6 +101,63 @@ async fn a_restore_leaves_later_lines_alone_and_says_if_they_are_another_cluster
 }
 
 #[tokio::test]
+async fn a_bucket_that_has_merged_the_backups_lines_with_later_ones_is_whole() {
+    let (cluster, folder) = (Cluster::with_lines(&["one", "two"]).await, tempfile::tempdir().unwrap());
+    let (saved, _) = cluster.backup(&folder, None).save().await.unwrap();
+    let later = cluster.print_until_merged().await;
+
+    assert!(cluster.restore(&cluster, &folder, &saved, None).await);
+
+    assert_eq!(read(&cluster.node(), all()).await, [vec!["one".into(), "two".into()], later].concat());
+}
+
+#[tokio::test]
+async fn a_bucket_that_went_on_from_an_earlier_backup_refuses_a_later_one_until_its_logs_are_moved() {
+    for is_merged in [false, true] {
+        let (cluster, folder) = (Cluster::with_lines(&["monday"]).await, tempfile::tempdir().unwrap());
+        let backup = cluster.backup(&folder, None);
+        let (monday, _) = backup.save().await.unwrap();
+        let node = cluster.node();
+        cluster.print(&node, 2, "tuesday").await;
+        node.holder(Shard::of(LOG)).await.unwrap().end();
+        let (tuesday, _) = backup.save().await.unwrap();
+        let lose_logs = || std::fs::remove_dir_all(cluster.folder.path().join("logs")).unwrap();
+        lose_logs();
+        assert!(backup.restore(&monday, &backup).await.unwrap());
+        cluster.numbers.store(100, Relaxed);
+        if is_merged {
+            cluster.print_until_merged().await;
+        } else {
+            cluster.node().holder(Shard::of(LOG)).await.unwrap().end();
+        }
+
+        assert!(backup.check(&tuesday, &backup).await.unwrap_err().is::<OtherLogs>());
+        backup.check(&monday, &backup).await.unwrap();
+
+        lose_logs();
+        assert!(backup.restore(&tuesday, &backup).await.unwrap());
+        assert_eq!(read(&cluster.node(), all()).await, ["monday", "tuesday"]);
+    }
+}
+
+#[tokio::test]
+async fn a_lost_end_is_named_and_its_restored_log_is_not_called_whole() {
+    let (old, folder, new) = (Cluster::new(), tempfile::tempdir().unwrap(), Cluster::new());
+    let (node, backup) = (old.node(), old.backup(&folder, None));
+    old.print(&node, 1, "kept").await;
+    old.print(&node, 2, "lost").await;
+    backup.storage.heads.merge(&node.storage.heads.all());
+    assert!(backup.save().await.unwrap().1.is_empty());
+    let _hidden = old.hide(old.last_segment(&node).await);
+
+    let (saved, left_out) = backup.save().await.unwrap();
+
+    assert_eq!(left_out.len(), 1);
+    assert!(!new.restore(&old, &folder, &saved, None).await);
+    assert_eq!(read(&new.node(), all()).await, ["kept"]);
+}
+
+#[tokio::test]
 async fn a_damaged_segment_is_named_and_its_restored_log_is_not_called_whole() {
     let (old, folder, new) =
         (Cluster::with_lines(&["one"]).await, tempfile::tempdir().unwrap(), Cluster::new());
@@ -93,7 +168,7 @@ async fn a_damaged_segment_is_named_and_its_restored_log_is_not_called_whole() {
     std::fs::write(&damaged, b"rot").unwrap();
 
     let (saved, left_out) = old.backup(&folder, None).save().await.unwrap();
-    new.restore(&old, &folder, &saved, None).await;
+    assert!(!new.restore(&old, &folder, &saved, None).await);
 
     assert!(matches!(&left_out[..], [key] if damaged.ends_with(key)));
     assert!(page(&new.node(), all()).await.is_err());
@@ -154,4 +229,27 @@ async fn rules_from_before_a_restore_expire_none_of_its_segments() {
     retention::expire(&node.storage, Shard::of(LOG)).await.unwrap();
 
     assert_eq!(cluster.segments().len(), segments);
+}
+
+#[tokio::test]
+async fn a_catalog_with_no_tenants_ends_no_lines() {
+    let cluster = Cluster::with_lines(&["restored"]).await;
+    cluster.skip(8 * DAY_MS);
+    let (storage, shard) = (cluster.node().storage, Shard::of(LOG));
+    let (sender, rules) = tokio::sync::watch::channel(Default::default());
+    let mut rulebook = Rulebook::new(storage.clone(), |_, _| None, sender);
+    let mut is_kept_by = async |catalog: Catalog| {
+        rulebook.update(catalog.into(), Some(b"etcd"), (storage.clock)()).await.unwrap();
+        let (rules, listing) =
+            (rules.borrow()[shard.index()].clone(), storage.names(&shard.segments()).await);
+        let mut segments = listing.unwrap().into_iter().filter_map(|name| Segment::parse(shard, &name));
+        // Expiry goes by the first, and thinning by the second.
+        let ended = storage.horizon_by(&rules).max(storage.past_retention(&rules));
+        segments.all(|segment| segment.bounds.last > ended)
+    };
+    let mut with_tenant = Catalog::default();
+    with_tenant.accounts.insert(TenantId(1), Arc::new(Account::default()));
+
+    assert!(is_kept_by(Catalog::default()).await);
+    assert!(!is_kept_by(with_tenant).await);
 }
