@@ -75,6 +75,11 @@ impl Hedger {
         Self { may_overlap: false, ..self.clone() }
     }
 
+    /// Begins so many endpoints after the preferred one, and from then on goes only by the answers to its own calls.
+    pub fn apart(&self, skipped: usize) -> Self {
+        Self { preferred: Arc::new((self.preferred() + skipped).into()), ..self.clone() }
+    }
+
     /// For a call whose caller watches for the store's silence by itself.
     pub fn patient(self) -> Self {
         Self { min_bytes_per_s: MIN_BYTES_PER_S / CALLS_THAT_SHARE_A_STORE, ..self }

@@ -170,10 +170,16 @@ impl Bucket {
     /// In Garage, a write that is interrupted can replace a confirmed one of the same key, and then be deleted. So this is
     /// not hedged, and goes on if it is dropped or late. Don't write over an object that must be kept.
     pub async fn put(&self, key: &str, contents: Bytes) -> Result<()> {
-        let mut hedger = self.hedger.one_at_a_time();
+        self.put_after(0, key, contents).await
+    }
+
+    /// Passes over so many endpoints at first.
+    async fn put_after(&self, skipped: usize, key: &str, contents: Bytes) -> Result<()> {
+        let apart = Self { hedger: self.hedger.apart(skipped), ..self.clone() };
+        let mut hedger = apart.hedger.one_at_a_time();
         if self.folder.is_none() {
-            // Finds an endpoint that answers.
-            self.size(key).await?;
+            // Finds an endpoint that answers. No other call may then turn the write to one that hangs.
+            apart.size(key).await?;
             hedger = hedger.patient();
         }
         let unhedged = Self { hedger, ..self.clone() };
@@ -220,19 +226,16 @@ impl Bucket {
 
     /// As [`put`](Self::put), but a write that is slow is hedged by one to `spare`. Readers must look for both.
     pub async fn put_either(&self, key: &str, spare: &str, contents: Bytes) -> Result<()> {
-        let mut first = pin!(self.put(key, contents.clone()));
+        let mut first = pin!(self.put_after(0, key, contents.clone()));
         if self.folder.is_some() {
             return first.await;
         }
-        let second = pin!(self.put(spare, contents.clone()));
+        let second = pin!(self.put_after(1, spare, contents.clone()));
         // A second copy stays, so this waits longer than other calls do.
         let either = async {
             match timeout(3 * hedge::hedge_delay(contents.len() as u64), &mut first).await {
                 Ok(outcome) => outcome,
-                Err(_slow) => {
-                    self.prefer_another_endpoint();
-                    select_ok([first, second]).await.map(drop)
-                }
+                Err(_slow) => select_ok([first, second]).await.map(drop),
             }
         };
         tokio::select! {
@@ -461,6 +464,41 @@ mod tests {
             timeout(MAX_SILENCE + Duration::from_secs(2), frozen.put("key", vec![0; 40 << 20].into()));
 
         assert!(write.await.is_ok(), "it waits");
+    }
+
+    /// Expected to fail: see `journal/bugs/upload_fails_on_busy_bucket.md`.
+    #[tokio::test]
+    #[should_panic(expected = "it is sent twice")]
+    async fn a_store_that_is_only_busy_is_sent_no_spare() {
+        let (busy, _) = slow_bucket(30);
+        let until_doubled = async {
+            while busy.writes.receiver_count() < 2 {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+
+        tokio::select! {
+            outcome = busy.put_either("key", "spare", vec![0; 8 << 20].into()) => outcome.unwrap(),
+            () = until_doubled => panic!("it is sent twice"),
+        }
+    }
+
+    #[tokio::test]
+    async fn other_calls_turn_no_write_to_an_endpoint_that_hangs() {
+        let ((_, sound), (_, hung)) = (slow_bucket(0), slow_bucket(60));
+        hung.config_mut(|config| config.wait_get_per_call = Duration::from_secs(60));
+        let bucket = Bucket::new(Arc::new([sound as _, hung as _]), None, "memory".into());
+        let mut write = pin!(bucket.put("key", Bytes::new()));
+
+        // Whenever the write waits, another call finds its own endpoint slow, or gets a 404 there.
+        let outcome = std::future::poll_fn(|context| {
+            if bucket.hedger.preferred().is_multiple_of(2) {
+                bucket.prefer_another_endpoint();
+            }
+            write.as_mut().poll(context)
+        });
+
+        outcome.await.unwrap();
     }
 
     #[tokio::test]
