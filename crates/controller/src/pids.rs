@@ -100,6 +100,8 @@ pub struct PidLimits {
     pub numbers: u64,
     /// The least of the kernel's `threads-max` and the limits of the cgroups around the worker.
     pub tasks: u64,
+    /// Whether the kernel itself keeps the sandboxes from an eighth of the numbers.
+    pub are_numbers_counted: bool,
 }
 
 impl PidLimits {
@@ -163,29 +165,43 @@ impl PidLimits {
         let for_others = if is_one_tenant { 0 } else { self.numbers.min(self.tasks) / 16 };
         let needed = sandboxes * USUAL_MAX_TASKS_PER_SANDBOX + for_others;
         let Some((machine, tasks)) = (needed > safe).then(sample).flatten() else { return safe };
-        safe.max(self.lend(machine, tasks, is_one_tenant).min(needed))
+        safe.max(self.lend(machine, (sandboxes, tasks), is_one_tenant).min(needed))
     }
 
     /// A limit, by what the machine really uses, for sandboxes that now have so many tasks. It must be renewed in every round.
     /// An eighth of the numbers is kept for the platform, and from one tenant another sixteenth for the others.
-    fn lend(self, machine: PidSample, tasks: u64, is_one_tenant: bool) -> u64 {
+    fn lend(self, machine: PidSample, (sandboxes, tasks): (u64, u64), is_one_tenant: bool) -> u64 {
         let further_processes = machine.processes.saturating_sub(2 * machine.sandboxes);
         let held = machine.tasks + further_processes * (MAX_NUMBERS_PER_TASK - 1);
         let (sixteenths, quarters) = if is_one_tenant { (13, 2) } else { (14, 3) };
-        let Some(free) = (self.numbers * sixteenths / 16).checked_sub(held) else { return 0 };
-        (tasks + free / MAX_NUMBERS_PER_TASK).min(self.tasks * quarters / 4)
+        let numbers = self.numbers * sixteenths / 16;
+        let Some(free) = numbers.checked_sub(held) else { return 0 };
+        // A limit stays while the worker is paused, and threads can then be swapped for processes.
+        let most = if self.are_numbers_counted { numbers } else { tasks_within(numbers, sandboxes) };
+        (tasks + free / MAX_NUMBERS_PER_TASK).min(most).min(self.tasks * quarters / 4)
     }
 
     fn part(self, quarters: u64, sandboxes: u64) -> u64 {
-        let numbers = self.numbers * quarters / 4;
-        let tasks = (numbers + sandboxes * NUMBERS_SAVED_PER_SANDBOX) / MAX_NUMBERS_PER_TASK;
-        tasks.min(numbers).min(self.tasks * quarters / 4)
+        tasks_within(self.numbers * quarters / 4, sandboxes).min(self.tasks * quarters / 4)
     }
+}
+
+/// How many tasks can at worst hold no more than these numbers.
+fn tasks_within(numbers: u64, sandboxes: u64) -> u64 {
+    ((numbers + sandboxes * NUMBERS_SAVED_PER_SANDBOX) / MAX_NUMBERS_PER_TASK).min(numbers)
+}
+
+#[cfg(test)]
+const SMALLEST_USUAL: PidLimits = PidLimits { numbers: 32_768, tasks: 1 << 20, are_numbers_counted: true };
+
+#[cfg(test)]
+fn in_container(tasks: u64) -> PidLimits {
+    PidLimits { numbers: 1 << 22, tasks, ..SMALLEST_USUAL }
 }
 
 #[test]
 fn the_smallest_usual_pid_max_holds_4000_sandboxes_of_one_tenant() {
-    let limits = PidLimits { numbers: 32_768, tasks: 1 << 20 };
+    let limits = SMALLEST_USUAL;
 
     assert!(limits.for_one_tenant(4000) >= 3 * 4000);
     for sandboxes in (0..6000).step_by(100) {
@@ -196,12 +212,12 @@ fn the_smallest_usual_pid_max_holds_4000_sandboxes_of_one_tenant() {
 
 #[test]
 fn sandboxes_raise_no_limit_that_a_container_has_set() {
-    assert_eq!(PidLimits { numbers: 1 << 22, tasks: 400 }.for_all_tenants(100), 300);
+    assert_eq!(in_container(400).for_all_tenants(100), 300);
 }
 
 #[test]
 fn a_sale_of_threaded_sandboxes_borrows_what_is_free_and_as_many_processes_do_not() {
-    let limits = PidLimits { numbers: 32_768, tasks: 1 << 20 };
+    let limits = SMALLEST_USUAL;
     let lent = |processes| {
         limits.limit(2300, true, || Some((PidSample { tasks: 24_000, processes, sandboxes: 2700 }, 9 * 2300)))
     };
@@ -212,7 +228,7 @@ fn a_sale_of_threaded_sandboxes_borrows_what_is_free_and_as_many_processes_do_no
 
 #[test]
 fn a_tenant_that_fills_its_limit_with_threads_leaves_room_for_a_neighbours() {
-    let limits = PidLimits { numbers: 32_768, tasks: 1 << 20 };
+    let limits = SMALLEST_USUAL;
     for sandboxes in (0..2400).step_by(50) {
         let limit = |tasks: u64, is_one_tenant| {
             let machine = PidSample { tasks: tasks + 500, processes: 2 * sandboxes + 100, sandboxes };
@@ -226,7 +242,7 @@ fn a_tenant_that_fills_its_limit_with_threads_leaves_room_for_a_neighbours() {
 
 #[test]
 fn sandboxes_of_twenty_threads_can_have_most_of_the_machines_numbers() {
-    let limits = PidLimits { numbers: 32_768, tasks: 1 << 20 };
+    let limits = SMALLEST_USUAL;
     for sandboxes in 1..1200 {
         let machine = PidSample { tasks: 20 * sandboxes + 500, processes: 2 * sandboxes + 300, sandboxes };
         assert!(limits.limit(sandboxes, true, || Some((machine, 20 * sandboxes))) >= 20 * (sandboxes + 1));
@@ -235,7 +251,7 @@ fn sandboxes_of_twenty_threads_can_have_most_of_the_machines_numbers() {
 
 #[test]
 fn however_many_tenants_take_all_that_they_can_some_are_left_and_a_small_one_loses_none() {
-    let limits = PidLimits { numbers: 1 << 22, tasks: 4000 };
+    let limits = in_container(4000);
     let (all, each) = (limits.for_all_tenants(0), limits.for_one_tenant(0));
     for hogs in 2..7 {
         let (mut controller, mut held) = (PidController::new(limits), vec![0; hogs + 1]);
@@ -264,7 +280,7 @@ fn however_many_tenants_take_all_that_they_can_some_are_left_and_a_small_one_los
 fn no_tenant_is_taken_below_its_share_and_one_that_is_alone_loses_no_run() {
     let decide = |held: &[u64]| {
         let holding = |(index, &amount)| Holding { tenant: TenantId(index), concurrency_limit: 10, amount };
-        let mut controller = PidController::new(PidLimits { numbers: 1 << 22, tasks: 4000 });
+        let mut controller = PidController::new(in_container(4000));
         controller.decide(Duration::ZERO, (3000, 3000), || (0..).zip(held).map(holding).collect()).unwrap()
     };
     for tenants in 2..7 {
@@ -277,7 +293,7 @@ fn no_tenant_is_taken_below_its_share_and_one_that_is_alone_loses_no_run() {
 
 #[test]
 fn tenants_that_take_all_that_they_can_in_turn_leave_a_small_one_some_before_any_are_taken_back() {
-    let limits = PidLimits { numbers: 1 << 22, tasks: 4000 };
+    let limits = in_container(4000);
     let (all, each) = (limits.for_all_tenants(0), limits.for_one_tenant(0));
     let (mut controller, mut used) = (PidController::new(limits), 0);
     let taken = [0, 1, 2].map(|tenant| {
@@ -291,7 +307,7 @@ fn tenants_that_take_all_that_they_can_in_turn_leave_a_small_one_some_before_any
 
 #[test]
 fn a_tenants_threads_on_all_of_a_machines_workers_leave_an_eighth_of_its_numbers() {
-    let limits = PidLimits { numbers: 32_768, tasks: 1 << 20 };
+    let limits = SMALLEST_USUAL;
     let each = limits.for_one_tenant(30);
     for workers in [8, 16] {
         let grow = |held, _| {
@@ -303,13 +319,16 @@ fn a_tenants_threads_on_all_of_a_machines_workers_leave_an_eighth_of_its_numbers
     }
 }
 
-/// A known issue: journal/bugs/two_tenants_take_all_pids.md.
 #[test]
-#[should_panic = "too many"]
-fn a_limit_that_was_lent_for_threads_and_not_renewed_is_safe_for_processes() {
-    let limits = PidLimits { numbers: 32_768, tasks: 1 << 20 };
-    let machine = PidSample { tasks: 9 * 2300, processes: 2 * 2300, sandboxes: 2300 };
-    let further_tasks = limits.limit(2300, true, || Some((machine, machine.tasks))) - 3 * 2300;
-
-    assert!(4 * 2300 + MAX_NUMBERS_PER_TASK * further_tasks < limits.numbers, "too many");
+fn unless_the_kernel_counts_numbers_a_limit_that_was_lent_for_threads_is_safe_for_processes() {
+    let limits = PidLimits { are_numbers_counted: false, ..SMALLEST_USUAL };
+    let lent = |sandboxes, is_one_tenant| {
+        let machine = PidSample { tasks: 9 * sandboxes, processes: 2 * sandboxes, sandboxes };
+        limits.limit(sandboxes, is_one_tenant, || Some((machine, machine.tasks)))
+    };
+    for sandboxes in (0..6000).step_by(100) {
+        let further_tasks = lent(sandboxes, false).max(lent(sandboxes, true)) - 3 * sandboxes;
+        assert!(4 * sandboxes + MAX_NUMBERS_PER_TASK * further_tasks <= limits.numbers / 8 * 7);
+    }
+    assert!(lent(1200, true) > 9 * 1200);
 }

@@ -133,18 +133,21 @@ pub fn start(setup: &Setup, deadline: BorrowedFd, kill_orders: BorrowedFd) -> an
         .context("starting the guard")?;
     let descriptors: Vec<_> = far_orders.iter().map(AsFd::as_fd).chain([deadline, kill_orders]).collect();
     message::send(&socket, setup, &descriptors)?;
-    let (ready, []) = message::receive::<Result<(), String>, 0>(&socket).context("starting the guard")?;
-    if let Err(reason) = ready {
-        guard.wait()?;
-        return Err(anyhow!(reason));
-    }
+    let (ready, []) = message::receive::<Result<bool, String>, 0>(&socket).context("starting the guard")?;
+    let leaves_pid_numbers = match ready {
+        Ok(leaves_pid_numbers) => leaves_pid_numbers,
+        Err(reason) => {
+            guard.wait()?;
+            return Err(anyhow!(reason));
+        }
+    };
     std::thread::Builder::new().name("guard-watch".into()).spawn(move || {
         if !guard.wait().is_ok_and(|status| status.success()) {
             tracing::error!("the sandboxes' guard has died, and this worker can't go on without it");
             std::process::exit(1);
         }
     })?;
-    Spawners::new(socket, orders).context("starting the keeper")
+    Spawners::new(socket, orders, leaves_pid_numbers).context("starting the keeper")
 }
 
 /// A tenant can name `/proc/self/exe` as its interpreter, and so open the file that the helper runs. Without
@@ -170,7 +173,8 @@ fn guard(worker: BorrowedFd) -> anyhow::Result<()> {
         message::receive::<_, { spawners::COUNT + 2 }>(worker)?;
     let mut killer = Killer::new(&kill_orders)?;
     let jail_config = JailConfig::new(setup).map_err(|error| format!("{error:#}"));
-    message::send(worker, &jail_config.as_ref().map(drop), &[])?;
+    let leaves_pid_numbers = |_| spawners::can_leave_pid_numbers().unwrap_or(false);
+    message::send(worker, &jail_config.as_ref().map(leaves_pid_numbers), &[])?;
     let Ok(jail_config) = jail_config else { return Ok(()) };
 
     let mut next_look = None::<Duration>;

@@ -40,6 +40,8 @@ pub struct Spawners {
     keeper: Mutex<Keeper>,
     orders: Vec<UnixStream>,
     next: AtomicUsize,
+    /// Whether the kernel keeps their sandboxes from an eighth of the machine's pid numbers.
+    pub leave_pid_numbers: bool,
 }
 
 /// A pipe whose other end only one keeper holds. It hangs up before the keeper's death kills any sandbox.
@@ -57,10 +59,14 @@ impl Keeper {
 }
 
 impl Spawners {
-    pub(super) fn new(lifeline: UnixStream, orders: Vec<UnixStream>) -> io::Result<Self> {
+    pub(super) fn new(
+        lifeline: UnixStream,
+        orders: Vec<UnixStream>,
+        leave_pid_numbers: bool,
+    ) -> io::Result<Self> {
         let keeper = Keeper::receive(&lifeline).ok_or(io::ErrorKind::UnexpectedEof)?.into();
         lifeline.set_nonblocking(true)?;
-        Ok(Self { lifeline, keeper, orders, next: AtomicUsize::new(0) })
+        Ok(Self { lifeline, keeper, orders, next: AtomicUsize::new(0), leave_pid_numbers })
     }
 
     /// The keeper of every sandbox that is alive now.
@@ -94,7 +100,7 @@ pub(super) fn keep(
     }
     sys::set_ignored(libc::SIGCHLD, false);
     sys::set_ignored(libc::SIGCONT, true);
-    machines_pid_max.into_iter().for_each(leave_pid_numbers);
+    leave_pid_numbers(machines_pid_max);
     let start_spawner = |orders: &OwnedFd| {
         let keep = [jail_config.root.as_raw_fd(), orders.as_raw_fd()];
         sys::fork(UnshareFlags::empty(), None, &keep, || take_orders(jail_config, orders)).is_ok()
@@ -110,13 +116,22 @@ pub(super) fn pid_max() -> Option<u32> {
 }
 
 /// Has the kernel keep all sandboxes from an eighth of the machine's pid numbers. No cgroup counts those that only a dead leader
-/// holds, and a worker that is paused lowers no limit.
-fn leave_pid_numbers(machines_pid_max: u32) {
+/// holds, and a worker that is paused lowers no limit. Returns whether it will.
+fn leave_pid_numbers(machines_pid_max: Option<u32>) -> bool {
     const OF_A_NEW_NAMESPACE: u32 = 1 << 22;
     // Before Linux 6.14 the file is the machine's in every namespace. A container may have made it read-only.
-    if machines_pid_max < OF_A_NEW_NAMESPACE && pid_max() == Some(OF_A_NEW_NAMESPACE) {
-        let _ = std::fs::write(PID_MAX, (machines_pid_max / 8 * 7).to_string());
-    }
+    machines_pid_max
+        .filter(|&machines| machines < OF_A_NEW_NAMESPACE && pid_max() == Some(OF_A_NEW_NAMESPACE))
+        .is_some_and(|machines| std::fs::write(PID_MAX, (machines / 8 * 7).to_string()).is_ok())
+}
+
+/// Tries that in a namespace like a keeper's.
+pub(super) fn can_leave_pid_numbers() -> io::Result<bool> {
+    let machines_pid_max = pid_max();
+    let try_it = || sys::exit((!leave_pid_numbers(machines_pid_max)).into());
+    let child = sys::fork(UnshareFlags::NEWPID, None, &[], try_it)?;
+    let ended = retry_on_intr(|| process::waitpid(Some(child), WaitOptions::empty()))?;
+    Ok(ended.is_some_and(|(_, status)| status.exit_status() == Some(0)))
 }
 
 /// A spawner only forks. All else that waits for a kernel lock happens in its children.

@@ -125,9 +125,6 @@ impl Machine {
         // A worker's first life finds none.
         let _ = fs::remove_dir_all(&runtime_files_dir);
         let cgroup = cgroup::make_root(&dir, config.workers_on_machine())?;
-        let (numbers, tasks) = cgroup.pid_limits_around(config.workers_on_machine() as u64)?;
-        let pid_limits = PidLimits { numbers, tasks };
-        cgroup.limit_tasks(pid_limits.for_all_tenants(0))?;
         let flags = TimerfdFlags::CLOEXEC | TimerfdFlags::NONBLOCK;
         let deadline = rustix::time::timerfd_create(TimerfdClockId::Boottime, flags)?;
         let rootless = !init::can_give_out_user_ids();
@@ -143,9 +140,13 @@ impl Machine {
         };
         let seats = config.node.hosts.len().max(1) * usize::from(config.settings.sandboxes_per_host.max(1));
         let (kill_orders, table) = KillOrderTable::new(Cgroup::clone(&cgroup), seats)?;
+        let spawners = init::start(&setup, deadline.as_fd(), table.as_fd())?;
+        let (numbers, tasks) = cgroup.pid_limits_around(config.workers_on_machine() as u64)?;
+        let pid_limits = PidLimits { numbers, tasks, are_numbers_counted: spawners.leave_pid_numbers };
+        cgroup.limit_tasks(pid_limits.for_all_tenants(0))?;
         let inner = Inner {
             kill_orders,
-            spawners: init::start(&setup, deadline.as_fd(), table.as_fd())?,
+            spawners,
             runtimes: Mutex::default(),
             class_archives: ClassArchives::new(runtime_files_dir.clone(), &config.settings),
             runtime_files_dir,
