@@ -66,10 +66,12 @@ static napi_value renew(napi_env env, napi_call call) {
   napi_get_value_double(env, first_argument(env, call), &seconds);
   clock_gettime(CLOCK_MONOTONIC, &now);
   clock_gettime(CLOCK_REALTIME, &today);
+  // Node takes the origin first, and the milestones of `performance.nodeTiming` count from that.
+  int64_t lead_ns = *start_ns - *origins[0].monotonic_ns;
   *start_ns = now.tv_sec * 1000000000ull + now.tv_nsec - (uint64_t)(seconds * 1e9);
   for (int index = 0; index < 2; index++) {
-    *origins[index].monotonic_ns = *start_ns;
-    *origins[index].unix_us = (today.tv_sec - seconds) * 1e6 + today.tv_nsec / 1000;
+    *origins[index].monotonic_ns = *start_ns - lead_ns;
+    *origins[index].unix_us = (today.tv_sec - seconds) * 1e6 + (today.tv_nsec - lead_ns) / 1000;
   }
   if (resolver_pool) MUST(!getentropy(resolver_pool, RESOLVER_POOL_BYTES));
   napi_value unix_ms = NULL;
