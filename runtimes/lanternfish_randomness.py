@@ -62,8 +62,8 @@ readings, id_readings, stream_readings = set(), set(), set()
 watched_attributes = []
 # Weak references to the instances of `random.Random` that were given no seed. Each clone seeds them again.
 unseeded = []
-# The key that `multiprocessing` drew as it was imported. Each clone replaces it.
-drawn_authkeys = []
+# By the key that `multiprocessing` drew as it was imported, whether it has been read. If not, each clone replaces it.
+drawn_authkeys = {}
 NativeRandom = _random.Random
 
 
@@ -306,9 +306,23 @@ def renew_processes(module):
     """Only the process that made a `Process` may start it, and each has a copy of the key."""
     key = os.urandom(32)
     for process in module.current_process(), *module._dangling:
-        if process.authkey in drawn_authkeys:
+        if drawn_authkeys.get(process.authkey) is False:
             process.authkey = key
         process._parent_pid = process._parent_pid and os.getpid()
+
+
+def watch_authkey(module: object) -> None:
+    """A manager, for one, keeps a copy that could not be replaced. So reading the key counts as drawing it."""
+    original = module.BaseProcess.authkey
+    drawn_authkeys[module.current_process().authkey] = False
+
+    def read(process: object) -> bytes:
+        if (key := original.fget(process)) in drawn_authkeys:
+            drawn_authkeys[key] = True
+            note_draw()
+        return key
+
+    watch_attribute(module.BaseProcess, "authkey", original.getter(read))
 
 
 def note_draw():
@@ -372,7 +386,7 @@ class ImportWatcher:
         if hasattr(module, "RAND_bytes"):
             module.RAND_bytes = Watched(module.RAND_bytes)
         elif hasattr(module, "AuthenticationString"):
-            drawn_authkeys.append(module.current_process().authkey)
+            watch_authkey(module)
         elif hasattr(module, "CDLL"):
             look_up = module.CDLL.__getitem__
 

@@ -58,7 +58,8 @@ EXPORT long syscall(long number, ...) {
   if (number == SYS_getrandom) NOTE_DRAW(arguments[1], arguments[2]);
   // See preload_signals.c. Python makes the first of these calls this way.
   bool sends_signal = number == SYS_pidfd_send_signal || number == SYS_kill || number == SYS_tkill || number == SYS_tgkill ||
-                      number == SYS_rt_sigqueueinfo || number == SYS_rt_tgsigqueueinfo;
+                      number == SYS_rt_sigqueueinfo || number == SYS_rt_tgsigqueueinfo || number == SYS_prctl ||
+                      number == SYS_timer_create;
   long result;
   do result = call_kernel(number, arguments[0], arguments[1], arguments[2], arguments[3], arguments[4], arguments[5]);
   while (sends_signal && result < 0 && errno == EINTR);

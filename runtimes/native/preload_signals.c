@@ -6,6 +6,8 @@
 #include <gnu/lib-names.h>
 #include <pthread.h>
 #include <signal.h>
+#include <stdarg.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
@@ -25,6 +27,16 @@ EXPORT int sigqueue(pid_t process, int number, union sigval value) {
   siginfo_t details = {.si_signo = number, .si_code = SI_QUEUE};
   details.si_pid = getpid(), details.si_uid = getuid(), details.si_value = value;
   return SEND(SYS_rt_sigqueueinfo, process, number, &details);
+}
+
+// For `PR_SET_PDEATHSIG`. No option that the filter allows can wait.
+EXPORT int prctl(int option, ...) {
+  long arguments[4];
+  va_list rest;
+  va_start(rest, option);
+  for (int index = 0; index < 4; index++) arguments[index] = va_arg(rest, long);
+  va_end(rest);
+  return SEND(SYS_prctl, option, arguments[0], arguments[1], arguments[2], arguments[3]);
 }
 
 // A signal's handler may call it, and must not call `dlsym`. Before glibc 2.34 it is in a library that may be loaded late.

@@ -5,13 +5,22 @@
 // names that it infers from `a.b = function () {}`.
 "use strict";
 
+const MEMORY_BYTES = Number(process.env.AWS_LAMBDA_FUNCTION_MEMORY_SIZE) * (1 << 20);
 /** Bytecode takes about twice the memory of its source, so this keeps it to a small part of the function's memory. */
-const MAX_SOURCE_BYTES = Math.min(Number(process.env.AWS_LAMBDA_FUNCTION_MEMORY_SIZE) * (32 << 10), 16 << 20);
+const MAX_SOURCE_BYTES = Math.min(MEMORY_BYTES / 32, 16 << 20);
+// While it is being compiled, the densest code takes this much.
+const PEAK_PER_SOURCE_BYTE = 20;
+const PEAK_PER_FUNCTION = 700;
+/** What the sandbox is charged for before the import, and some slack. */
+const BYTES_AT_FIRST = 16 << 20;
 
 // These are made before the function's code can replace what they are made from.
 /** @type {any} */
 const session = new (require("node:inspector").Session)();
 const { connect, disconnect, post } = session;
+const { rss } = process.memoryUsage;
+// Most of it is Node's program, which costs the function nothing.
+const rssAtFirst = rss();
 
 exports.MAX_SOURCE_BYTES = MAX_SOURCE_BYTES;
 
@@ -27,6 +36,9 @@ exports.compileFunctions = function () {
     for (let index = 0, room = MAX_SOURCE_BYTES; index < scripts.length; index++) {
       const { scriptId, url, length } = scripts[index];
       if (length > room || !/^(file:\/\/)?\/(?!var\/runtime\/(bootstrap|node\/))/.test(url)) continue;
+      const spare = MEMORY_BYTES - BYTES_AT_FIRST - (rss() - rssAtFirst) - length * PEAK_PER_SOURCE_BYTE;
+      // Fetching the source takes half as much as compiling it.
+      if (spare < 0 || spare < countFunctions(scriptId) * PEAK_PER_FUNCTION) continue;
       room -= length;
       post.call(session, "Debugger.getPossibleBreakpoints", { start: { scriptId, lineNumber: 0 } });
     }
@@ -34,3 +46,16 @@ exports.compileFunctions = function () {
     disconnect.call(session);
   }
 };
+
+/** It may count too many. @param {string} scriptId */
+function countFunctions(scriptId) {
+  let source = "";
+  const take = (/** @type {unknown} */ _, /** @type {any} */ result) => (source = result?.scriptSource ?? "");
+  post.call(session, "Debugger.getScriptSource", { scriptId }, take);
+  const count = (/** @type {string} */ mark) => {
+    let found = 0;
+    for (let at = source.indexOf(mark); at >= 0; at = source.indexOf(mark, at + 1)) found++;
+    return found;
+  };
+  return count("=>") + count("){") + count(") {");
+}

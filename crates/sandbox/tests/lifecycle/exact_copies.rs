@@ -16,6 +16,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         a_node_draw_prevents_cloning_until_it_is_accepted,
         a_generator_that_was_given_no_seed_differs_in_each_clone,
         each_clone_has_its_own_multiprocessing_key_and_can_start_the_imports_process,
+        a_copy_of_the_multiprocessing_key_counts_as_a_draw,
         sqlites_generator_prevents_cloning,
         a_thread_prevents_cloning_even_if_a_fork_handler_starts_it_again,
         no_size_of_nodes_pool_hides_a_thread,
@@ -51,6 +52,16 @@ async fn each_clone_has_its_own_multiprocessing_key_and_can_start_the_imports_pr
         assert_eq!(eval(&mut clone, "child.start() or child.join() or child.exitcode").await, 0);
         assert!(keys.insert(eval(&mut clone, "multiprocessing.current_process().authkey.hex()").await));
     }
+}
+
+async fn a_copy_of_the_multiprocessing_key_counts_as_a_draw(bench: &Bench) {
+    let setup = "import multiprocessing.managers; manager = multiprocessing.managers.BaseManager()";
+    assert_refused(bench, setup, "it drew random values during init (app.py:1)").await;
+
+    let accepted = evaluating(&format!("{ACCEPTS_ALL_PY}; {setup}"));
+    let template = bench.snap_start("app.py", &accepted).await.unwrap();
+    let is_the_same = "manager._authkey == multiprocessing.current_process().authkey";
+    assert_eq!(eval(&mut bench.clone_of(&template).await, is_the_same).await, true);
 }
 
 async fn code_that_runs_before_the_bootstrap_prevents_cloning(bench: &Bench) {

@@ -25,6 +25,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         a_node_template_that_cannot_be_cloned_says_why,
         a_node_template_waits_for_work_on_other_threads,
         a_node_hook_that_fails_is_an_init_error,
+        a_template_compiles_nothing_ahead_that_it_has_no_memory_for,
         a_versions_later_sandboxes_reuse_its_compiled_code,
         a_bundle_is_cached_from_node_22_on_and_can_still_import,
         a_compile_cache_counts_as_the_memory_of_what_keeps_it,
@@ -157,6 +158,17 @@ pub fn compiling_source() -> String {
         const compiled = size() - before > 100_000;
         exports.handler = () => compiled"
     )
+}
+
+async fn a_template_compiles_nothing_ahead_that_it_has_no_memory_for(bench: &Bench) {
+    let functions = format!("function(a){{{}}},", "a();".repeat(50)).repeat(18_000);
+    let source =
+        format!("exports.kept = [Buffer.alloc(50 << 20, 1), {functions}]; exports.handler = () => 1");
+    for snap_start in [true, false] {
+        let template = bench.template("app.js", &source, snap_start).await.unwrap();
+
+        assert_eq!(result(&invoke(&mut bench.clone_of(&template).await, json!({})).await), 1);
+    }
 }
 
 async fn a_versions_later_sandboxes_reuse_its_compiled_code(bench: &Bench) {

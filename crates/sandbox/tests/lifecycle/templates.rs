@@ -26,6 +26,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         reading_a_value_in_a_clone_leaves_its_reference_count_as_it_was,
         a_prewarmed_clone_has_copied_the_pages_that_an_earlier_one_wrote,
         a_template_that_cannot_be_cloned_says_why,
+        a_signal_does_not_interrupt_a_clone_that_asks_to_die_with_its_parent,
         clones_outlive_their_template_and_then_nothing_is_left,
         an_idle_template_is_frozen_while_its_clones_still_connect,
         a_start_takes_the_spare_clone_unless_that_has_died,
@@ -269,7 +270,12 @@ async fn a_template_that_cannot_be_cloned_says_why(bench: &Bench) {
             "libc.pthread_create(ctypes.byref(ctypes.c_long()), None, libc.pause, None)",
             "native library started a thread",
         ),
-        ("child = subprocess.Popen(['sleep', '600'])", "a process that is still running (/usr/bin/sleep)"),
+        (
+            // On some kernels `Popen` returns while the child is still Python.
+            "child = subprocess.Popen(['sleep', '600'])
+while 'python' in os.readlink(f'/proc/{child.pid}/exe'): os.sched_yield()",
+            "a process that is still running (/usr/bin/sleep)",
+        ),
         ("pair = socket.socketpair(); pair[0].send(b'x')", "a socket open, with unread data"),
         (
             "query = socket.socket(type=socket.SOCK_DGRAM); query.connect(('127.0.0.53', 53))",
@@ -287,6 +293,19 @@ async fn a_template_that_cannot_be_cloned_says_why(bench: &Bench) {
     }
     let garbage = "import tempfile\ncycle = [tempfile.TemporaryFile()]; cycle.append(cycle); del cycle";
     bench.snap_start("app.py", &evaluating(garbage)).await.unwrap();
+}
+
+async fn a_signal_does_not_interrupt_a_clone_that_asks_to_die_with_its_parent(bench: &Bench) {
+    let setup = "import ctypes, signal
+def count_failures():
+    signal.signal(signal.SIGALRM, lambda *_: None), signal.setitimer(signal.ITIMER_REAL, 0.0005, 0.0005)
+    prctl, PR_SET_PDEATHSIG = ctypes.CDLL('libc.so.6').prctl, 1
+    failures = sum(prctl(PR_SET_PDEATHSIG, signal.SIGTERM) != 0 for _ in range(2000))
+    signal.setitimer(signal.ITIMER_REAL, 0)
+    return failures";
+    let template = bench.snap_start("app.py", &evaluating(setup)).await.unwrap();
+
+    assert_eq!(eval(&mut bench.clone_of(&template).await, "count_failures()").await, 0);
 }
 
 const CONNECTS: &str = "import socket, subprocess
