@@ -58,7 +58,7 @@ def test_a_timeout_while_the_lock_is_busy_kills_no_other_sandbox(cluster, lock):
 @pytest.mark.xfail(strict=True, reason="journal/bugs/kernel_locks_are_shared.md")
 def test_a_frozen_sandbox_serves_an_invoke_while_the_lock_is_busy(cluster, lock):
     function = Function(cluster.new_tenant(), Timeout=3)
-    function.got("start_daemon", "return")
+    sandbox = function.attack("start_daemon", "return").result["sandbox"]
     name = Path(f"/proc/{function.pid_with('times')}/cgroup").read_text().split("0::/")[1].strip()
     events = next(
         it for root in ("", "unified") if (it := Path("/sys/fs/cgroup", root, name, "cgroup.events")).exists()
@@ -67,4 +67,4 @@ def test_a_frozen_sandbox_serves_an_invoke_while_the_lock_is_busy(cluster, lock)
 
     lock.touch()
 
-    function.got("nothing")
+    assert function.attack("nothing").result["sandbox"] == sandbox

@@ -176,10 +176,13 @@ STILL_DIFFERS = pytest.mark.xfail(strict=True, reason="journal/bugs/small_differ
 
 @pytest.mark.parametrize("function", ["Date.now", pytest.param("Math.random", marks=STILL_DIFFERS)])
 def test_a_node_clones_functions_are_nodes_own(tenant, function):
-    source = f"exports.handler = async () => String({function})"
+    source = f"exports.handler = async () => [process.pid, String({function})]"
     tenant.deploy_as("default", runtime="nodejs22.x", code=zip_of({"index.js": source}))
 
-    assert tenant.invoke().result == f"function {function.split('.')[1]}() {{ [native code] }}"
+    pid, text = tenant.invoke().result
+    if pid != CLONE_PID:
+        pytest.skip("the invoke reached a worker that had no template yet")
+    assert text == f"function {function.split('.')[1]}() {{ [native code] }}"
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/timeout_includes_cold_start.md")

@@ -414,7 +414,7 @@ def test_and_those_small_ones_outlive_it(small_machine):
         for count in range(12):
             runs.append(pool.submit(borrower.invoke, event=hold.event | {"mb": 40}))
             eventually(lambda count=count: hold.runs > count)
-        shop.invoke(event={"mb": 350, "pause": 0.02})
+        assert shop.invoke(event={"mb": 350, "pause": 0.02}).result == "finished"
 
     assert [run.result().result for run in runs] == ["finished"] * 12
 

@@ -607,6 +607,7 @@ def test_a_seed_that_the_import_fetched_differs_in_clones(tenant):
     """The template is that of the test above, so no rule for templates can pass both."""
     answers = fetches_a_token(tenant).first_answers(3, "token * 48271 % 2147483647")
 
+    assert {answer["kind"] for answer in answers} == {"snap-start"}
     assert len({answer["value"] for answer in answers}) == len(answers)
 
 
@@ -628,6 +629,7 @@ def test_a_seed_from_what_ordinary_imports_also_read_differs_in_clones(tenant, k
     prelude = "import logging, os; " if kind is Function else "const "
     answers = kind(tenant, f"{prelude}seed = {value}").first_answers(3, "seed")
 
+    assert {answer["kind"] for answer in answers} == {"snap-start"}
     assert len({answer["value"] for answer in answers}) == len(answers)
 
 
@@ -647,9 +649,10 @@ def test_default_clones_differ_in_their_hashes_or_addresses_as_fresh_processes_d
         lambda: tenant.http("GET", "/lanternfish/v1/functions/sample/template").json()["state"] == "ready"
     )
 
-    answers = function.first_answers(3, "str([hash('a'), id(os)])")
+    answers = function.first_answers(3, "[os.getpid(), hash('a'), id(os)]")
 
-    assert len({answer["value"] for answer in answers}) == len(answers)
+    assert all(answer["value"][0] != 2 for answer in answers), "one is no clone"
+    assert len({str(answer["value"]) for answer in answers}) == len(answers)
 
 
 def test_a_version_whose_clones_die_as_they_start_falls_back_and_fails_no_invoke(tenant):

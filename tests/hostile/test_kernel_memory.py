@@ -10,7 +10,7 @@ from pathlib import Path
 from signal import SIGALRM, SIGCONT, SIGSTOP
 
 import pytest
-from harness import Hold, eventually, skip_unless, zip_of
+from harness import Hold, eventually, require, run, skip_unless, zip_of
 from harness.hostile import SOURCES
 
 pytestmark = pytest.mark.xdist_group("hostile")
@@ -18,6 +18,33 @@ pytestmark = pytest.mark.xdist_group("hostile")
 CODE = zip_of({"index.py": (SOURCES / "kernel_memory.py").read_bytes()})
 IP_RECVERR = 11
 FLOCK, LISTEN = {"x86_64": ("73", "50"), "aarch64": ("32", "201")}[platform.machine()]
+# The kernel's lists of free pages grow by 4 GB between any two readings.
+KEEPS_FREEING = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <unistd.h>
+int open64(const char *path, int flags, int mode) {
+    static long pages;
+    if (strcmp(path, "/proc/zoneinfo"))
+        return ((int (*)(const char *, int, int))dlsym(RTLD_NEXT, "open64"))(path, flags, mode);
+    int fd = memfd_create("zoneinfo", MFD_CLOEXEC);
+    dprintf(fd, "count: %ld\n", pages += 1 << 20);
+    lseek(fd, 0, SEEK_SET);
+    return fd;
+}
+"""
+
+
+@pytest.fixture(scope="module")
+def without_growth(module_cluster, tmp_path_factory):
+    """Its worker never sees the machine lose memory. Other programs would make that happen, and have all locks counted."""
+    require("cc")
+    shim = tmp_path_factory.mktemp("shim") / "shim.so"
+    run("cc", "-shared", "-fPIC", "-o", shim, "-x", "c", "-", "-ldl", input=KEEPS_FREEING)
+    return module_cluster("--partitions", 1, "--workers", 1, env={"LD_PRELOAD": str(shim)})
 
 
 @pytest.fixture
@@ -52,19 +79,27 @@ def test_a_sandbox_whose_unread_bytes_pin_pages_is_killed(ask):
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/disguised_pinned_pages_pass_the_limit.md")
 def test_a_sandbox_that_pins_pages_with_larger_fragments_is_killed_too(ask):
-    assert ask("pin_pages", 9000, 100, 2).error["errorType"] == "Runtime.OutOfMemory"
+    """A packet of these is larger than its own structures, even in Linux 6.1, where those take 1,280 bytes."""
+    assert ask("pin_pages", 9000, 400, 2).error["errorType"] == "Runtime.OutOfMemory"
 
 
 def test_a_sandbox_with_a_million_byte_range_locks_is_killed(ask):
     assert ask("split_a_lock", 1_000_000).error["errorType"] == "Runtime.OutOfMemory"
 
 
-def test_a_busy_sandboxs_locks_are_counted_though_they_take_too_little_memory_to_show(ask):
-    assert ask("hold_locks_and_work", 12_000).error["errorType"] == "Runtime.OutOfMemory"
+def test_a_busy_sandboxs_locks_are_counted_though_they_take_too_little_memory_to_show(
+    without_growth, sandbox_kind
+):
+    tenant = without_growth.new_tenant()
+    version = tenant.deploy_as(sandbox_kind, code=CODE, MemorySize=128, Timeout=100)
+
+    answer = tenant.invoke(event={"do": "hold_locks_and_work", "with": [12_000]}, Qualifier=version)
+
+    assert answer.error["errorType"] == "Runtime.OutOfMemory"
 
 
-def test_locks_are_found_behind_thousands_of_descriptors(cluster, sandbox_kind):
-    tenant = cluster.new_tenant()
+def test_locks_are_found_behind_thousands_of_descriptors(without_growth, sandbox_kind):
+    tenant = without_growth.new_tenant()
     version = tenant.deploy_as(sandbox_kind, code=CODE, MemorySize=1024, Timeout=100)
 
     answer = tenant.invoke(event={"do": "hold_locks_behind_descriptors", "with": [12_000]}, Qualifier=version)

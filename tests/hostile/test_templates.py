@@ -14,16 +14,28 @@ from harness import Hold, eventually, skip_unless, zip_of
 from harness.hostile import SOURCES, from_outside
 
 LANDLOCK_CREATE_RULESET = 444
-MAKES_TIMERS = """
-import ctypes, os, time
+TAKES_ALL = """
+import ctypes, fcntl, os, time
+
+def timers():
+    return sum(not ctypes.CDLL(None).timer_create(0, None, ctypes.create_string_buffer(8)) for _ in range(2000))
+
+def pipe_buffers():
+    for count in range(200):
+        try:
+            fcntl.fcntl(os.pipe()[0], fcntl.F_SETPIPE_SZ, 1 << 20)
+        except PermissionError:
+            break
+    return count
 
 def handler(event, context):
-    made = sum(not ctypes.CDLL(None).timer_create(0, None, ctypes.create_string_buffer(8)) for _ in range(2000))
+    assert os.getpid() == 4, "it is no clone"
+    taken = globals()[event["what"]]()
     if "hold" in event:
         open(file := "/tmp/" + event["hold"], "w").close()
         while os.path.exists(file):
             time.sleep(0.01)
-    return made
+    return taken
 """
 
 pytestmark = pytest.mark.xdist_group("hostile")
@@ -136,15 +148,17 @@ def test_a_template_that_kills_its_clones_init_is_refused_or_causes_a_function_e
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/clones_share_their_users_quotas.md")
-def test_a_clones_timers_leave_its_sibling_some(cluster):
+@pytest.mark.parametrize("what", ["timers", "pipe_buffers"])
+def test_a_clone_leaves_its_sibling_some(cluster, what):
     skip_unless(os.geteuid() == 0, "without root they would be every sandbox's")
     tenant = cluster.new_tenant()
-    tenant.deploy_as("default", code=zip_of({"index.py": MAKES_TIMERS}), Timeout=60)
+    tenant.deploy_as("default", code=zip_of({"index.py": TAKES_ALL}), Timeout=60)
 
     with ThreadPoolExecutor() as pool, Hold() as hold:
-        pool.submit(tenant.invoke, event=hold.event)
+        first = pool.submit(tenant.invoke, event=hold.event | {"what": what})
         eventually(lambda: hold.runs)
-        assert tenant.invoke().result > 0
+        assert tenant.invoke(event={"what": what}).result > 0
+    assert first.result().result > 0
 
 
 @pytest.mark.parametrize("what", ["output", "connection to the API"])
