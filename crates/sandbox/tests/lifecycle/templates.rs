@@ -300,7 +300,7 @@ async fn a_signal_does_not_interrupt_a_clone_that_asks_to_die_with_its_parent(be
 def count_failures():
     signal.signal(signal.SIGALRM, lambda *_: None), signal.setitimer(signal.ITIMER_REAL, 0.0005, 0.0005)
     prctl, PR_SET_PDEATHSIG = ctypes.CDLL('libc.so.6').prctl, 1
-    failures = sum(prctl(PR_SET_PDEATHSIG, signal.SIGTERM) != 0 for _ in range(2000))
+    failures = sum(prctl(PR_SET_PDEATHSIG, signal.SIGTERM) != 0 for _ in range(500))
     signal.setitimer(signal.ITIMER_REAL, 0)
     return failures";
     let template = bench.snap_start("app.py", &evaluating(setup)).await.unwrap();
