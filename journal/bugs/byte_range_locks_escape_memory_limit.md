@@ -17,5 +17,5 @@
 **A gap in the fix:** The test failed twice just after a whole suite had ended. The likely cause is that memory which the kernel freed meanwhile hid the growth. So a sandbox is now also counted once it has used 250 ms of CPU since its last such count, which no other program can hide. `test_a_busy_sandboxs_locks_are_counted_though_they_take_too_little_memory_to_show` holds 2 MB of locks.
 
 **A second gap:** That count gives up after 50 ms, so locks behind thousands of descriptors were found only by the growth. Such a sandbox now gets the whole count of a second, once for each 2 s of CPU that it uses.
-`locks_behind_many_descriptors_are_found_though_the_machines_memory_does_not_grow` fails without that. `test_locks_are_found_behind_thousands_of_descriptors` also passed before, probably because a busy machine's memory grows anyway. So one with over about 100,000 descriptors is now killed for certain, and not only when the machine's memory happens to grow.
+`locks_behind_many_descriptors_are_found_though_the_machines_memory_does_not_grow` fails without that. `test_locks_are_found_behind_thousands_of_descriptors` at first passed without it too, because a busy machine's memory grows anyway. Both gaps' tests now have a worker that never sees any growth, and each fails without its fix. So one with over about 100,000 descriptors is now killed for certain, and not only when the machine's memory happens to grow.
 Going on with the short count in later rounds was not chosen, since locks that an honest program held at different times would add up.

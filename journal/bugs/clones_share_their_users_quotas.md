@@ -14,4 +14,4 @@ Only sandboxes of the same version are harmed. Past the user's pages, a sibling'
 **Tried:** Lifting `RLIMIT_SIGPENDING`, so that each clone is bounded by its own memory. A sibling then got its 100 timers beside a clone with 200,000, where it had got none. But the limit also bounds the queue of signals, which the kernel walks with interrupts off.
 With 200,000 queued, taking one signal lasted 22 to 26 ms, against under 0.1 at 1,024. Any tenant could then stall a core of the machine at will, so it was undone. A limit in between is again one that a clone can use up, since the kernel compares each process's limit with the user's count.
 
-**Test:** `test_a_clones_timers_leave_its_sibling_some`, expected to fail.
+**Test:** `test_a_clone_leaves_its_sibling_some`, for timers and for pipes, expected to fail.

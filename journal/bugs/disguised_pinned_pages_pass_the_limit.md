@@ -14,4 +14,4 @@ gives, such a socket looks like one with honest data queued.
 
 Killing on the estimate alone would kill honest uploads whenever anyone else makes the machine lose memory.
 
-**Test:** `test_a_sandbox_that_pins_pages_with_larger_fragments_is_killed_too`, expected to fail.
+**Test:** `test_a_sandbox_that_pins_pages_with_larger_fragments_is_killed_too`, expected to fail. Its fragments have 400 bytes. With 100 the sandbox was killed on Linux 6.1, where a packet's own structures take 1,280 bytes and not 832, so that its packets looked like scraps.

@@ -10,7 +10,7 @@ Open.
 | There, and always without root, a child that passes it ends its whole sandbox | The worker kills it, and not the kernel | `test_a_child_that_ran_out_of_memory_in_an_earlier_run_explains_no_later_death`, without root |
 | A sandbox runs on for up to 0.8 s after its answer, and so always if it is invoked twice a second | Freezing at each answer would make every warm invoke wait for [the kernel's cgroup lock](../kernel-locks.md), which a neighbour's starts can hold | `test_a_daemon_is_frozen_as_soon_as_its_invoke_is_answered` |
 | A template's init is never frozen | It passes on its running clones' calls. It has a sandbox's cap on CPU | None |
-| One tenant can reach the machine's `tcp_mem` | That is one count for all networks, and cgroup v2 has no limit of its own for sockets | None, since it would slow every other test |
+| One tenant can reach the machine's `tcp_mem`, unless the worker's systemd unit or the operator has raised it | That is one count for all networks, and cgroup v2 has no limit of its own for sockets | None, since it would slow every other test |
 
 The first four stay within the tenant's grant of memory and its share of the CPU.
 
@@ -24,4 +24,11 @@ Each was built into the worker, and compared with the same build without it, for
 | `RLIMIT_DATA` at `MemorySize` | Taking 160 MB failed at once, with no sample | It counts address space. Python could not start 20 idle threads, and the limit is for each process |
 | Freezing at each answer, and thawing at each invoke | No sandbox runs on after its answer. The median invoke took 6.2 ms against 5.9 | While the cgroup lock was busy, a warm invoke failed with `OutcomeUnknown`, where none of four had. So any tenant's fork bomb would reach every neighbour's warm invokes |
 
-Nothing was built for `tcp_mem`.
+## `tcp_mem`
+
+**Fixed where the worker's systemd unit runs.** The manual had asked the operator to raise `tcp_mem` and `udp_mem` to all of the machine's memory, and now the unit does. Sockets are charged to their tenant, whose grant is then reached first.
+`tests/vm/units` checks both values.
+
+**Cost:** The machine's other programs lose that limit too.
+
+A worker that is started by hand changes no setting of the machine's, and without root or in a container it could not. `lanternfish doctor` then fails its check.

@@ -30,11 +30,17 @@ Numbers that only dead leaders hold are in no count, and 28 workers' allowances 
 
 ## While a worker is paused
 
-**Fixed from Linux 6.14 on, for one worker.** A limit that was lent for threads stays while its worker is paused, and the tenant can swap them for processes that hold three numbers each. `pids.max` can't tell the two apart, so no fixed limit can do: a Node sale of 2,300
-sandboxes needs 20,700 tasks, and as many such processes would hold 50,600 numbers. But a pid namespace now has a `pid_max` of its own, which counts exactly the numbers. The one that holds a worker's sandboxes gets seven eighths of the machine's, which is all that is ever lent.
+**Fixed for one worker.** A limit that was lent for threads stays while its worker is paused, and the tenant can swap them for processes that hold three numbers each. `pids.max` can't tell the two apart, so no fixed limit can do: a Node sale of 2,300
+sandboxes needs 20,700 tasks, and as many such processes would hold 50,600 numbers. But from Linux 6.14 on a pid namespace has a `pid_max` of its own, which counts exactly the numbers. The one that holds a worker's sandboxes gets seven eighths of the machine's, which is all that is ever lent.
 `test_a_workers_sandboxes_can_hold_only_seven_eighths_of_the_pid_numbers` reads it there, since a real run would starve the machine.
 
-Older kernels have no such count, and `a_limit_that_was_lent_for_threads_and_not_renewed_is_safe_for_processes` is still expected to fail. There the guard could lower the limit, which was not built. Several workers' parts overlap. Nothing is lent under the `pid_max` that systemd sets.
+Older kernels have no such count, and a container may forbid it. So the guard tries it once as it starts. If that fails, no more is lent than would fit in those seven eighths even as processes.
+`unless_the_kernel_counts_numbers_a_limit_that_was_lent_for_threads_is_safe_for_processes` tests that rule. It had been expected to fail.
+
+**Cost:** Only there, and only under a `pid_max` of 32,768, one tenant gets about 1,200 Node sandboxes on a worker, or 480 of Java, where it had 2,500 and 1,200. Lending nothing would have left it 743 of Node.
+Having the guard lower the limit was not chosen: a limit below what a tenant holds fails all of its forks, at every brief stall of its worker.
+
+Several workers' parts still overlap, and [dividing them](#tenants-that-grow-in-the-same-moment-can-take-all-of-the-pids-that-tenants-share) leaves each too few. Nothing is lent under the `pid_max` that systemd sets.
 
 ## Source ports before Linux 6.3
 

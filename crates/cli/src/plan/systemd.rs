@@ -50,7 +50,10 @@ fn service(Node { name, role, .. }: &Node, machine: &Machine, after: &str) -> St
         Role::Worker => "# It makes the sandboxes' cgroups and namespaces, so it is confined by none.\n\
              Delegate=yes\n\
              TasksMax=infinity\n\
-             OOMPolicy=continue"
+             OOMPolicy=continue\n\
+             # Tenants pay for their sockets' memory, but could first reach the kernel's limit for the whole machine.\n\
+             ExecStartPre=-/bin/sh -c 'all=$$(getconf _PHYS_PAGES); \
+             for file in /proc/sys/net/ipv4/tcp_mem /proc/sys/net/ipv4/udp_mem; do echo $$all $$all $$all >$$file; done'"
             .to_owned(),
         _ => format!(
             "CapabilityBoundingSet=CAP_NET_BIND_SERVICE\n\

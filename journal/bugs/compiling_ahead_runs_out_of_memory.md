@@ -1,0 +1,23 @@
+# Compiling ahead took a Node template over its memory
+
+**Found by:** a model testing whole projects.
+
+**Showed:** A dense script of 3.9 MB ran in a fresh process with 84 MB of its 128. With SnapStart its version became `Failed`, with `Runtime.OutOfMemory`. By default it lost its template.
+
+**Cause:** A template compiles up to 32 KB of source for each MB of memory, whatever the import has taken. That allowed for the bytecode, and not for the compiler's peak:
+
+| Script | MB | Functions | MB more at the peak, on Node 20 and 24 |
+|---|---|---|---|
+| Prettier's parser for Flow | 1.8 | About 1,300 | 6 and 8 |
+| Nothing but calls | 3.9 | 18,000 | 78 and 74 |
+| Small functions | 3.9 | 96,000 | 54 and 56 |
+| The same within one function | 3.9 | 96,000 | 116 and 123 |
+| Empty arrows | 0.5 | 83,000 | 36 and 37 |
+
+**Fix:** A module is left to its clones unless what is still free covers 20 bytes for each of its own, and 700 for each function. That is above every row, but it is an estimate.
+
+**Test:** `a_template_compiles_nothing_ahead_that_it_has_no_memory_for`, which failed on Node 20 and 22 before.
+
+**Cost:** It overrates real code about fivefold, so at 128 MB a bundle of over about 3 MB is compiled in each clone, where that limit was 4. The template also reads each source once more.
+
+**Wrong guess:** The first test used the nested script, and still failed on Node 24. A fresh process needs 122 MB just to parse that.
