@@ -224,6 +224,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [api_connections_use_up_workers_descriptors](bugs/api_connections_use_up_workers_descriptors.md): Connections to the API used up a worker's descriptors
 - [at_timestamp_runs_earlier_records](bugs/at_timestamp_runs_earlier_records.md): `AT_TIMESTAMP` ran earlier records
 - [backlog_over_slow_link_never_drains](bugs/backlog_over_slow_link_never_drains.md): Over a modest link a backlog never drained, or was dead-lettered unrun
+- [backup_hides_lost_end_of_a_log](bugs/backup_hides_lost_end_of_a_log.md): A backup did not notice that the bucket had lost the end of a log
 - [backup_of_damaged_record_cannot_be_restored](bugs/backup_of_damaged_record_cannot_be_restored.md): A backup that was reported as saved could not be restored
 - [booking_never_ends_if_alias_is_on_latest](bugs/booking_never_ends_if_alias_is_on_latest.md): A booking's action was tried only once, and only with a published version
 - [brief_slowdown_fails_deploy](bugs/brief_slowdown_fails_deploy.md): A moment of `SlowDown` failed a deploy
@@ -294,6 +295,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [deletion_is_slowed_by_its_rate](bugs/deletion_is_slowed_by_its_rate.md): Deleting a function that had versions was slowed while its tenant was over a rate
 - [deploy_builds_with_strangers_tool](bugs/deploy_builds_with_strangers_tool.md): `deploy` built a package with a stranger's tool
 - [deploy_bundles_before_prepare_generates](bugs/deploy_bundles_before_prepare_generates.md): Stale generated TypeScript went live
+- [deploy_does_not_mend_lost_zip](bugs/deploy_does_not_mend_lost_zip.md): Deploying a project again did not mend its lost zip
 - [deploy_drops_inherited_tsconfig](bugs/deploy_drops_inherited_tsconfig.md): `deploy` ignored the file that `tsconfig.json` extends
 - [deploy_fails_on_prepare_script](bugs/deploy_fails_on_prepare_script.md): A project with husky could not be deployed
 - [deploy_hangs_on_a_pipe](bugs/deploy_hangs_on_a_pipe.md): `deploy` hung on a named pipe
@@ -614,6 +616,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [saved_revocation_is_called_unchanged](bugs/saved_revocation_is_called_unchanged.md): A revocation that was saved could be answered "nothing was changed"
 - [scheduled_actions_stop_every_control_node](bugs/scheduled_actions_stop_every_control_node.md): One tenant's far-off crons stopped every control node
 - [second_restore_drops_usage](bugs/second_restore_drops_usage.md): A restore reported success without the backup's history
+- [second_restore_leaves_logs_out](bugs/second_restore_leaves_logs_out.md): A second backup that was restored into the same bucket left its logs out
 - [secret_key_is_all_zeroes](bugs/secret_key_is_all_zeroes.md): Python clones got zeroes in place of random values
 - [setting_frees_limited_keys_code](bugs/setting_frees_limited_keys_code.md): A change of settings freed a limited key's code
 - [shared_folder_adopts_strangers_key](bugs/shared_folder_adopts_strangers_key.md): A key that a stranger planted became the operator's

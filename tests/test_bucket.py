@@ -162,6 +162,20 @@ def test_lost_code_is_reported_and_uploading_it_again_mends_every_version(own_cl
     assert download(tenant, "sample:1") == returning(1)
 
 
+def test_so_does_deploying_its_project_again(own_cluster, tmp_path):
+    cluster = own_cluster(*SMALL)
+    tenant, project = cluster.new_tenant(), tmp_path / "shop"
+    tenant.cli("init", "python", project)
+    tenant.cli("deploy", project)
+    code, files = download(tenant, "shop:1"), stored_zips(cluster)
+
+    for file in files:
+        file.unlink()
+    said = tenant.cli("deploy", project).stdout
+
+    assert "runs version 1" in said and download(tenant, "shop:1") == code
+
+
 def test_a_damaged_zip_is_never_served_and_uploading_it_again_mends_it(own_cluster):
     cluster = own_cluster(*SMALL)
     tenant, code = cluster.new_tenant(), large("sound")

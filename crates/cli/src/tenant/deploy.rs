@@ -256,9 +256,7 @@ async fn upload(
         let say = || note!("The new version lacks the role {}, as {PROJECT_FILE} has no `role`.", old.role);
         api.progress.as_ref().map_or_else(say, |progress| progress.suspend(say));
     }
-    if configured.code_sha256 == BASE64_STANDARD.encode(package::hash(zip).0) {
-        return Ok(configured);
-    }
+    // Also if it is unchanged, since that mends a zip which the bucket has lost.
     code["RevisionId"] = json!(configured.revision_id);
     api.call(Method::PUT, &format!("{function}/code"), &code).await
 }
