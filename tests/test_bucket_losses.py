@@ -13,6 +13,7 @@ from harness.clocks import restart_with_clock
 from harness.etcd import SMALL
 from test_backup import KEYS, follow
 from test_history import totals
+from test_log_store import printed as lines_of
 from test_log_store import printer, say
 from test_logs import printed
 
@@ -231,32 +232,55 @@ def test_a_backup_says_that_the_bucket_has_lost_the_end_of_a_log(own_cluster, tm
     assert "no control node answered" in cluster.cli("backup", tmp_path / "unchecked").stdout
 
 
-def test_a_bucket_that_went_on_from_an_earlier_backup_refuses_a_later_one(own_cluster, tmp_path):
+def empty_nodes(cluster):
+    """The bucket stays."""
+    cluster.down()
+    for node in cluster.description["nodes"]:
+        shutil.rmtree(node["data_dir"], ignore_errors=True)
+    cluster.cli("machine", "bootstrap")
+
+
+def restored_lines(cluster, tenant, backup):
+    cluster.up(*SMALL)
+    assert "Warning" not in cluster.cli("restore", backup).stdout
+    follow(tenant, cluster)
+    del tenant.env
+    eventually(lambda: tenant.cli("logs", "sample", check=False).returncode == 0)
+    return lines_of(tenant)
+
+
+def test_a_bucket_that_went_on_from_an_earlier_backup_takes_a_later_one(own_cluster, tmp_path):
     cluster = own_cluster(*SMALL)
-    tenant, logs = printer(cluster), cluster.dir / "data/bucket/logs"
-
-    def start_anew():
-        cluster.down()
-        for node in cluster.description["nodes"]:
-            shutil.rmtree(node["data_dir"], ignore_errors=True)
-        cluster.cli("machine", "bootstrap")
-        cluster.up(*SMALL)
-
+    tenant = printer(cluster)
     for day in "monday", "tuesday":
         say(tenant, day)
         cluster.cli("backup", tmp_path / day)
-    start_anew()
-    shutil.rmtree(logs)
-    cluster.cli("restore", tmp_path / "monday")
-    follow(tenant, cluster)
-    del tenant.env
-    eventually(lambda: "monday" in tenant.cli("logs", "sample", check=False).stdout)
-    start_anew()
+    empty_nodes(cluster)
+    shutil.rmtree(cluster.dir / "data/bucket/logs")
+    assert restored_lines(cluster, tenant, tmp_path / "monday") == ["monday"]
+    empty_nodes(cluster)
 
-    assert "move logs/ out" in cluster.cli("restore", tmp_path / "tuesday", check=False).stderr
+    assert restored_lines(cluster, tenant, tmp_path / "tuesday") == ["monday", "tuesday"]
 
-    logs.rename(tmp_path / "logs")
-    assert "Warning" not in cluster.cli("restore", tmp_path / "tuesday").stdout
-    follow(tenant, cluster)
-    del tenant.env
-    eventually(lambda: "tuesday" in tenant.cli("logs", "sample", check=False).stdout)
+
+def test_a_restore_brings_back_a_deleted_groups_lines_and_retention(own_cluster, tmp_path):
+    cluster = own_cluster(*SMALL)
+    tenant, group = printer(cluster), {"logGroupName": "/aws/lambda/sample"}
+
+    def files(pattern):
+        return {it.name for it in cluster.dir.glob(f"data/bucket/{pattern}") if "#" not in it.name}
+
+    def has_rewritten_a_segment():
+        ends = [name.split("-")[0] for name in files("logs/*/segments/*.v1")]
+        return len(set(ends)) < len(ends)
+
+    tenant.connect("logs").put_retention_policy(**group, retentionInDays=3)
+    say(tenant, "saved")
+    records = eventually(lambda: files("log-retentions/*/*"))
+    cluster.cli("backup", tmp_path / "backup")
+    tenant.connect("logs").delete_log_group(**group)
+    eventually(lambda: has_rewritten_a_segment() and files("log-retentions/*/*") - records)
+    empty_nodes(cluster)
+
+    assert restored_lines(cluster, tenant, tmp_path / "backup") == ["saved"]
+    assert [it["retentionInDays"] for it in tenant.connect("logs").describe_log_groups()["logGroups"]] == [3]

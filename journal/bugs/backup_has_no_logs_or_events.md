@@ -10,7 +10,7 @@ Appending the lines as a migration does would have given them new positions, and
 
 **Test:** `test_a_backup_has_the_logs`, `test_that_cluster_has_the_later_lines_too_and_the_longer_retention`, and `crates/function_logs/src/tests/backups.rs`.
 
-**Cost:** The backups' folder needs room for the logs, and each backup reads them all. `--without-logs` leaves them out. Two chains can't be joined, so a shard that another cluster's tenants have used is left as it is, with a warning.
+**Cost:** The backups' folder needs room for the logs, and each backup reads them all. `--without-logs` leaves them out. A shard that another cluster's tenants have used gets none of the lines since the backup, with a warning.
 
 **Faults in that fix:** a backup [missed the loss of a log's end](backup_hides_lost_end_of_a_log.md), a [second restore left logs out](second_restore_leaves_logs_out.md), and restored logs could [be deleted by a paused node](paused_control_erases_restored_logs.md).
 

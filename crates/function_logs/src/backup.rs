@@ -14,11 +14,11 @@ use bytes::Bytes;
 use catalog::Etcd;
 use catalog::seal::Seal;
 use futures::{StreamExt, TryStreamExt, stream};
-use model::{NodeConfig, Settings};
+use model::{LogId, NodeConfig, Settings};
 use serde::{Deserialize, Serialize};
 
+use crate::backup_join::{Files, OtherLogs, join, pieces};
 use crate::chain::Chain;
-use crate::ledger::Ledger;
 use crate::retention;
 use crate::segment::{Fetched, Segment};
 use crate::shard::{Position, Shard};
@@ -36,22 +36,12 @@ pub struct LogBackup {
 /// Its encoding is a stored format.
 #[derive(Default, Serialize, Deserialize)]
 pub struct SavedLogs {
-    /// The bucket's location.
-    bucket: String,
     /// For each shard, where its chain begins, and the keys of its segments.
     chains: Vec<(Position, Vec<String>)>,
     /// Whether the bucket had lost or damaged some.
     #[serde(default)]
     is_short: bool,
 }
-
-#[derive(Debug, thiserror::Error)]
-#[error(
-    "the bucket has logs that lack some of the backup's lines, as after the restore of another backup, and the two can't be \
-     joined. To keep the bucket's, pass --without-logs. To get the backup's, stop the cluster, move logs/ out of the bucket, empty \
-     the nodes' folders in data/, and restore again"
-)]
-pub struct OtherLogs;
 
 /// What a restore has to copy into one shard.
 struct Plan {
@@ -65,6 +55,13 @@ struct Plan {
     later: Vec<Segment>,
     /// The old cluster has erased all up to here, which is no gap.
     later_from: Position,
+}
+
+/// A shard that has segments of its own.
+struct InUse {
+    shard: Shard,
+    own: Chain,
+    saved: Chain,
 }
 
 impl LogBackup {
@@ -97,8 +94,7 @@ impl LogBackup {
             left_out.extend(lost.map(|gap| format!("{}/{}", shard.segments(), gap.end)));
         }
         File::open(&self.folder)?.sync_all()?;
-        let bucket = self.storage.bucket.location().into();
-        Ok((SavedLogs { bucket, chains, is_short: !left_out.is_empty() }, left_out))
+        Ok((SavedLogs { chains, is_short: !left_out.is_empty() }, left_out))
     }
 
     async fn save_shard(&self, shard: Shard) -> Result<(Chain, Vec<String>)> {
@@ -144,9 +140,23 @@ impl LogBackup {
         Ok(())
     }
 
-    /// Fails if [`restore`](Self::restore) would lack a file, or with [`OtherLogs`].
-    pub async fn check(&self, saved: &SavedLogs, old: &Self) -> Result<()> {
-        self.plan(saved, old).await?.0.into_iter().flat_map(|plan| plan.saved).try_for_each(|segment| {
+    /// Fails if [`restore`](Self::restore) would lack a file, or with [`OtherLogs`]. `retentions` are the backup's, in days.
+    pub async fn check(&self, saved: &SavedLogs, old: &Self, retentions: &[(LogId, u32)]) -> Result<()> {
+        for (shard, (_, keys)) in Shard::all().zip(&saved.chains) {
+            let days = retentions.iter().filter(|(log, _)| Shard::of(*log) == shard).map(|(_, days)| *days);
+            let Some(days) = days.max() else { continue };
+            let kept_from = Position::at((self.storage.clock)().saturating_sub(u64::from(days) * 86_400_000));
+            // No segment can be put back behind the marker that expiry leaves.
+            let (segments, expired) = (parse_keys(shard, keys)?, self.storage.list(shard).await?.expired);
+            ensure!(!segments.iter().any(|it| (kept_from..=expired).contains(&it.bounds.last)), OtherLogs);
+        }
+        let (plans, in_use, _) = self.plan(saved, old).await?;
+        let mut needed = Vec::from_iter(plans.into_iter().flat_map(|plan| plan.saved));
+        for InUse { own, saved, .. } in &in_use {
+            needed.extend(pieces(own, saved)?.iter().flat_map(|piece| piece.needed_files()));
+        }
+        needed.dedup();
+        needed.into_iter().try_for_each(|segment| {
             let checked = self.read(segment)?.check(&old.storage.seal);
             checked.with_context(|| format!("reading {}", self.path_of(segment).display()))
         })
@@ -155,7 +165,7 @@ impl LogBackup {
     /// `old` has the saved cluster's key, and its place in this cluster's store, from which come the lines since the backup.
     /// Returns false if some were left out. If it is cut short, run it again.
     pub async fn restore(&self, saved: &SavedLogs, old: &Self) -> Result<bool> {
-        let (plans, mut is_whole) = self.plan(saved, old).await?;
+        let (plans, in_use, mut is_whole) = self.plan(saved, old).await?;
         let (old_seal, seal) = (&old.storage.seal, &self.storage.seal);
         for Plan { shard, floor, epoch, saved, saved_until, later, later_from } in plans {
             let marker = retention::marker(shard, floor);
@@ -178,18 +188,20 @@ impl LogBackup {
                 }
             }
         }
+        for InUse { shard, saved, .. } in in_use {
+            let files = Files { read: &|segment| self.read(segment), seal: old_seal };
+            is_whole &= join(&self.storage, shard, &saved, files).await?;
+        }
         Ok(is_whole)
     }
 
-    /// Two chains can't be joined, so a shard that has other segments is left as it is. Also says whether no line is left out.
-    async fn plan(&self, saved: &SavedLogs, old: &Self) -> Result<(Vec<Plan>, bool)> {
-        let (mut plans, mut is_whole, location) =
-            (Vec::new(), !saved.is_short, self.storage.bucket.location());
+    /// A shard that has other segments gets none of the lines since the backup. Also says whether no line is left out.
+    async fn plan(&self, saved: &SavedLogs, old: &Self) -> Result<(Vec<Plan>, Vec<InUse>, bool)> {
+        let (mut plans, mut in_use, mut is_whole) = (Vec::new(), Vec::new(), !saved.is_short);
+        let location = self.storage.bucket.location();
         for shard in Shard::all() {
             let (floor, keys) = saved.chains.get(shard.index()).cloned().unwrap_or_default();
-            let parse = |key: &String| key.rsplit('/').next().and_then(|name| Segment::parse(shard, name));
-            let segments =
-                keys.iter().map(parse).collect::<Option<_>>().context("the list of logs is damaged")?;
+            let segments = parse_keys(shard, &keys)?;
             let (mut chain, mut later) = (Chain { floor, segments, ..Chain::default() }, Vec::new());
             let mut later_from = Position::default();
             if old.storage.bucket.location() != location {
@@ -206,6 +218,9 @@ impl LogBackup {
             }
             let (listing, saved_until) = (self.storage.list(shard).await?, chain.head());
             chain.expire(listing.expired);
+            if !listing.segments.is_empty() && !chain.segments.is_empty() {
+                in_use.push(InUse { shard, own: Chain::choose(&listing), saved: chain.clone() });
+            }
             let all = || chain.segments.iter().chain(&later);
             let present = HashSet::<_>::from_iter(listing.segments.iter().map(|it| it.bounds.last));
             if present.is_subset(&all().map(|it| it.bounds.last).collect()) {
@@ -221,42 +236,11 @@ impl LogBackup {
                 let [saved, later] =
                     [chain.segments, later].map(|all| all.into_iter().filter(|it| !covered(it)).collect());
                 plans.push(Plan { shard, floor: chain.floor, epoch, saved, saved_until, later, later_from });
-            } else if saved.bucket != location {
-                is_whole &= all().next().is_none();
-            } else if !chain.segments.is_empty() {
-                let own = Chain::choose(&listing);
-                if own.missing().any(|gap| gap.start < chain.head() && gap.end > chain.floor) {
-                    is_whole = false;
-                    continue;
-                }
-                match self.has_batches_of(&own, &chain, &old.storage.seal).await {
-                    Err(error) if error.is::<Damage>() => is_whole = false,
-                    has_them => ensure!(has_them?, OtherLogs),
-                }
+            } else {
+                is_whole &= later.is_empty();
             }
         }
-        Ok((plans, is_whole))
-    }
-
-    /// Positions are random, so two chains that share one share all before it. From there the ledgers are compared, which outlast merges
-    /// and erasure.
-    async fn has_batches_of(&self, own: &Chain, saved: &Chain, old_seal: &Seal) -> Result<bool> {
-        let ends = HashSet::<_>::from_iter(own.segments.iter().map(|it| it.bounds.last));
-        for &segment in saved.segments.iter().rev().take_while(|it| !ends.contains(&it.bounds.last)) {
-            let (after, last) = (segment.bounds.after.max(own.floor), segment.bounds.last);
-            let wanted: Ledger = self.read(segment)?.decode(old_seal, &segment.ledger_range())?;
-            if !Ledger::default().has_arrivals_in(&wanted, after.max(own.head()), last) {
-                return Ok(false);
-            }
-            for &it in own.since(after).iter().take_while(|it| it.bounds.after < last) {
-                let part = self.storage.fetch(it, it.ledger_range()).await?;
-                let ledger: Ledger = part.decode(&self.storage.seal, &it.ledger_range())?;
-                if !ledger.has_arrivals_in(&wanted, after.max(it.bounds.after), it.bounds.last) {
-                    return Ok(false);
-                }
-            }
-        }
-        Ok(true)
+        Ok((plans, in_use, is_whole))
     }
 
     fn read(&self, segment: Segment) -> Result<Fetched> {
@@ -268,4 +252,9 @@ impl LogBackup {
     fn path_of(&self, segment: Segment) -> PathBuf {
         self.folder.join(segment.key().replace('/', "-"))
     }
+}
+
+fn parse_keys(shard: Shard, keys: &[String]) -> Result<Vec<Segment>> {
+    let parse = |key: &String| key.rsplit('/').next().and_then(|name| Segment::parse(shard, name));
+    keys.iter().map(parse).collect::<Option<_>>().context("the list of logs is damaged")
 }

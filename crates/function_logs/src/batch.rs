@@ -81,7 +81,7 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
 }
 
 /// The worker that numbered a batch, as a hash of its name.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Source(u32);
 
 impl Source {

@@ -49,6 +49,10 @@ impl Directory {
         format!("{}/{PREFIX}{name}", self.shard.segments())
     }
 
+    pub fn overlaps(self, positions: &std::ops::Range<Position>) -> bool {
+        self.after < positions.end && positions.start < self.last
+    }
+
     pub fn parse(shard: Shard, name: &str) -> Option<Self> {
         let [last, after, attempt] = parse_numbers(name.strip_prefix(PREFIX)?)?;
         Some(Self { shard, after: Position(after), last: Position(last), attempt })

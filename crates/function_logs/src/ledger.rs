@@ -61,20 +61,6 @@ impl Ledger {
         spans.any(|span| (span.first..=span.last).contains(&batch.number))
     }
 
-    /// Whether it has a batch of each span that `other` last extended later than `after`, and by `last`: the one that came then,
-    /// unless the worker's batches came out of order.
-    pub fn has_arrivals_in(&self, other: &Self, after: Position, last: Position) -> bool {
-        other.spans.iter().all(|(source, spans)| {
-            let mut wanted = spans.iter().filter(|span| after < span.extended_at && span.extended_at <= last);
-            let own = || self.spans.get(source).into_iter().flatten();
-            wanted.all(|span| {
-                own().any(|it| {
-                    it.first <= span.last && span.first <= it.last && it.extended_at >= span.extended_at
-                })
-            })
-        })
-    }
-
     /// Once a tenant has stored `quota` bytes in a day, a reserve as large is left for its quiet functions.
     pub fn admits(&self, batch: &Batch, (log, function): Payer, quota: u64) -> bool {
         let is_counted = batch.source != Source::MIGRATION && day_of(batch) == self.day;

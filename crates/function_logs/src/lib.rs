@@ -6,6 +6,7 @@
 
 mod backlog;
 mod backup;
+mod backup_join;
 mod batch;
 mod chain;
 mod compaction;
@@ -41,7 +42,8 @@ mod tests;
 mod tuning;
 mod witness;
 
-pub use backup::{LogBackup, OtherLogs, SavedLogs};
+pub use backup::{LogBackup, SavedLogs};
+pub use backup_join::OtherLogs;
 pub use limits::{GroupLimits, Limit, TenantLimits};
 pub use page::{LogCursor, LogPage, StoredLine};
 pub use pattern::LogPattern;

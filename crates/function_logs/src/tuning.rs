@@ -19,6 +19,8 @@ pub const BLOCK_BYTES: usize = 128 << 10;
 /// A segment is merged no further once it has this size, either stored or uncompressed.
 pub const FULL_SEGMENT_BYTES: u64 = 16 << 20;
 pub const FULL_SEGMENT_RAW_BYTES: u64 = 64 << 20;
+/// A restore puts no more of a backup into one segment of a shard that is in use.
+pub const MAX_JOINED_RAW_BYTES: u64 = if cfg!(test) { 64 << 10 } else { 4 * FULL_SEGMENT_RAW_BYTES };
 /// So many segments of one level are merged into one of the next.
 pub const MERGE_FAN_IN: usize = 16;
 pub const MERGES_AT_ONCE: usize = 4;

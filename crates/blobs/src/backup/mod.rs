@@ -232,7 +232,7 @@ pub async fn restore(
         )?;
     }
     if parts.logs {
-        match logs.check(&saved_logs, &old_logs).await {
+        match logs.check(&saved_logs, &old_logs, &retentions::days_by_log(&saved)).await {
             Err(error) if error.is::<OtherLogs>() => return Err(error),
             checked => checked.context(
                 "the backup's logs can't be restored; if files are missing give their folder with --code, or else pass --without-logs",

@@ -10,7 +10,7 @@ use catalog::seal::Seal;
 use catalog::{Change, Etcd, Mirror};
 use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
-use model::{Account, Catalog, LogGroup, LogGroupTag, TenantId};
+use model::{Account, Catalog, LogGroup, LogGroupTag, LogId, TenantId};
 use wire::{report_failure, unix_ms};
 
 /// Beneath it is a folder for each tenant, whose last object counts.
@@ -99,15 +99,14 @@ fn lengthened(saved: &Account, recorded: &Retentions, cluster_hours: u32) -> Vec
         let kept = 24 * group.kept_days().unwrap_or(0);
         if group.retention_days.is_some() { kept } else { kept.max(cluster_hours) }
     };
-    let names = BTreeSet::from_iter(retentions_of(saved).into_keys().chain(recorded.keys().cloned()));
-    let lengthen = |name: String| {
-        let old = saved.resource::<LogGroup>(&name).cloned();
+    // A group that the record lacks was deleted since, or never had a retention. One that was removed is in it.
+    let lengthen = |(name, &(retention_days, removed_retention_days)): (&String, _)| {
+        let old = saved.resource::<LogGroup>(name).cloned();
         let old = old.unwrap_or(LogGroup { created_unix_ms: unix_ms(), ..LogGroup::default() });
-        let (retention_days, removed_retention_days) = recorded.get(&name).copied().unwrap_or_default();
         let new = LogGroup { retention_days, removed_retention_days, is_deleted: false, ..old.clone() };
-        (hours(&new) > hours(&old)).then_some((name, new))
+        (hours(&new) > hours(&old)).then_some((name.clone(), new))
     };
-    names.into_iter().filter_map(lengthen).collect()
+    recorded.iter().filter_map(lengthen).collect()
 }
 
 /// The keys of a tenant's records, and the last one's contents unless it is damaged or another cluster's.
@@ -119,6 +118,16 @@ async fn read(bucket: &Bucket, seal: &Seal, tenant: TenantId) -> Result<(Vec<Str
     Ok((keys, seal.open(&folder, &sealed).ok().and_then(|json| serde_json::from_slice(&json).ok())))
 }
 
+/// Of each group that has one.
+pub(super) fn days_by_log(catalog: &Catalog) -> Vec<(LogId, u32)> {
+    let mut all = Vec::new();
+    for account in catalog.accounts.values() {
+        let days = account.resources::<LogGroup>().filter_map(|(_, group)| group.kept_days());
+        all.extend(days.map(|days| (account.tenant.log, days)));
+    }
+    all
+}
+
 fn retentions_of(account: &Account) -> Retentions {
     let groups = account.resources::<LogGroup>().filter(|(_, group)| group.kept_days().is_some());
     groups.map(|(name, it)| (name.to_owned(), (it.retention_days, it.removed_retention_days))).collect()
@@ -126,4 +135,22 @@ fn retentions_of(account: &Account) -> Retentions {
 
 fn folder_of(tenant: TenantId) -> String {
     format!("{RETENTIONS}/{tenant}")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_retention_that_was_removed_since_the_backup_is_lengthened_and_that_of_a_deleted_group_is_not() {
+        let mut saved = Account::default();
+        for name in ["deleted", "removed"] {
+            saved.put_resource(name, LogGroup { retention_days: Some(3), ..LogGroup::default() });
+        }
+        let recorded = Retentions::from([("removed".into(), (None, Some(3)))]);
+
+        let names = Vec::from_iter(lengthened(&saved, &recorded, 7 * 24).into_iter().map(|(name, _)| name));
+
+        assert_eq!(names, ["removed"]);
+    }
 }

@@ -130,7 +130,7 @@ impl Restore {
                 );
                 if !has_logs {
                     say!(
-                        "Warning: logs may be missing, unless the bucket still has them. They were left out or lost, or it has another cluster's."
+                        "Warning: logs may be missing, unless the bucket still has them. They were left out or lost, or are newer than the backup."
                     );
                 }
                 if lengthened > 0 {

@@ -5,9 +5,12 @@ use std::sync::atomic::AtomicUsize;
 use futures::{StreamExt, stream};
 use model::{Account, Catalog, TenantId};
 
+use super::groups::until_only;
 use super::*;
+use crate::limits::Limit;
 use crate::rulebook::Rulebook;
 use crate::segment::Segment;
+use crate::tuning::MAX_JOINED_RAW_BYTES;
 use crate::{LogBackup, OtherLogs, SavedLogs};
 
 impl Cluster {
@@ -87,17 +90,19 @@ async fn a_backup_and_a_restore_that_succeed_have_each_line_once_whichever_call_
 }
 
 #[tokio::test]
-async fn a_restore_leaves_later_lines_alone_and_says_if_they_are_another_clusters() {
+async fn a_restore_leaves_later_lines_alone_even_if_they_are_another_clusters() {
     let (old, folder) = (Cluster::with_lines(&["one"]).await, tempfile::tempdir().unwrap());
     let (saved, _) = old.backup(&folder, None).save().await.unwrap();
     old.print(&old.node(), 2, "two").await;
-    let other = Cluster::with_lines(&["other"]).await;
+    let other = Cluster::new();
+    other.numbers.store(100, Relaxed);
+    other.print(&other.node(), 2, "other").await;
 
     assert!(old.restore(&old, &folder, &saved, None).await);
-    assert!(!other.restore(&old, &folder, &saved, None).await);
+    assert!(other.restore(&old, &folder, &saved, None).await);
 
     assert_eq!(read(&old.node(), all()).await, ["one", "two"]);
-    assert_eq!(read(&other.node(), all()).await, ["other"]);
+    assert_eq!(read(&other.node(), all()).await, ["one", "other"]);
 }
 
 #[tokio::test]
@@ -112,7 +117,7 @@ async fn a_bucket_that_has_merged_the_backups_lines_with_later_ones_is_whole() {
 }
 
 #[tokio::test]
-async fn a_bucket_that_went_on_from_an_earlier_backup_refuses_a_later_one_until_its_logs_are_moved() {
+async fn a_bucket_that_went_on_from_an_earlier_backup_takes_a_later_one() {
     for is_merged in [false, true] {
         let (cluster, folder) = (Cluster::with_lines(&["monday"]).await, tempfile::tempdir().unwrap());
         let backup = cluster.backup(&folder, None);
@@ -125,19 +130,91 @@ async fn a_bucket_that_went_on_from_an_earlier_backup_refuses_a_later_one_until_
         lose_logs();
         assert!(backup.restore(&monday, &backup).await.unwrap());
         cluster.numbers.store(100, Relaxed);
-        if is_merged {
-            cluster.print_until_merged().await;
-        } else {
-            cluster.node().holder(Shard::of(LOG)).await.unwrap().end();
-        }
+        let since = if is_merged { cluster.print_until_merged().await } else { Vec::new() };
+        let running = cluster.node();
+        assert_eq!(read(&running, all()).await[0], "monday");
 
-        assert!(backup.check(&tuesday, &backup).await.unwrap_err().is::<OtherLogs>());
-        backup.check(&monday, &backup).await.unwrap();
-
-        lose_logs();
+        backup.check(&tuesday, &backup, &[]).await.unwrap();
         assert!(backup.restore(&tuesday, &backup).await.unwrap());
-        assert_eq!(read(&cluster.node(), all()).await, ["monday", "tuesday"]);
+
+        assert_eq!(read(&running, all()).await, [vec!["monday".into(), "tuesday".into()], since].concat());
     }
+}
+
+#[tokio::test]
+async fn a_restore_mends_what_the_bucket_has_damaged_or_lost_whichever_call_goes_wrong() {
+    let check = async |fault| {
+        let (cluster, folder, mut files) = (Cluster::new(), tempfile::tempdir().unwrap(), Vec::new());
+        let node = cluster.node();
+        for (time, text) in [(1, "damaged"), (2, "lost"), (3, "kept")] {
+            cluster.print(&node, time, text).await;
+            files.push(cluster.last_segment(&node).await);
+        }
+        let (saved, _) = cluster.backup(&folder, None).save().await.unwrap();
+        cluster.print(&node, 4, "later").await;
+        std::fs::write(&files[0], b"rot").unwrap();
+        std::fs::remove_file(&files[1]).unwrap();
+
+        assert!(cluster.restore(&cluster, &folder, &saved, Some(fault)).await, "{fault:?}");
+
+        for _ in 0..2 {
+            assert_eq!(read(&node, all()).await, ["damaged", "lost", "kept", "later"], "{fault:?}");
+            sweep(&node).await;
+        }
+    };
+    let cases = Fault::ALL.into_iter().flat_map(|fault| (0..10).map(move |call| (fault, call)));
+    stream::iter(cases).for_each_concurrent(16, check).await;
+}
+
+#[tokio::test]
+async fn a_restore_brings_back_what_a_deletion_has_erased_since() {
+    let (cluster, folder) = (Cluster::new(), tempfile::tempdir().unwrap());
+    let node = cluster.node();
+    for entries in [
+        vec![cluster.line_in("deleted", "alone")],
+        ["deleted", "plain"].map(|it| cluster.line_in(it, it)).into(),
+    ] {
+        send(&node, &cluster.batch(LOG, "sample", &entries)).await;
+    }
+    let (saved, _) = cluster.backup(&folder, None).save().await.unwrap();
+    cluster.skip(1000);
+    cluster.set_limit("deleted", Limit::default().not_before(cluster.now()), 0);
+    until_only(&node, &["plain"]).await;
+    cluster.rules.send_replace(Rules::default());
+    cluster.print(&node, cluster.now(), "later").await;
+
+    assert!(cluster.restore(&cluster, &folder, &saved, None).await);
+
+    for _ in 0..2 {
+        assert_eq!(read(&node, all()).await, ["alone", "deleted", "plain", "later"]);
+        sweep(&node).await;
+    }
+}
+
+#[tokio::test]
+async fn a_restore_is_refused_if_too_much_falls_into_one_segment_of_the_buckets() {
+    let large = "x".repeat(MAX_JOINED_RAW_BYTES as usize);
+    let (old, folder) = (Cluster::with_lines(&[&large]).await, tempfile::tempdir().unwrap());
+    let (saved, _) = old.backup(&folder, None).save().await.unwrap();
+    let other = Cluster::new();
+    other.skip(HOUR_MS);
+    other.print(&other.node(), 2, "other").await;
+
+    let checked = other.backup(&folder, None).check(&saved, &other.backup(&folder, None), &[]).await;
+
+    assert!(checked.unwrap_err().is::<OtherLogs>());
+}
+
+#[tokio::test]
+async fn or_if_the_bucket_has_expired_what_the_backups_retention_keeps() {
+    let (cluster, folder) = (Cluster::with_lines(&["saved"]).await, tempfile::tempdir().unwrap());
+    let backup = cluster.backup(&folder, None);
+    let (saved, _) = backup.save().await.unwrap();
+    cluster.skip(8 * DAY_MS);
+    retention::expire(&cluster.node().storage, Shard::of(LOG)).await.unwrap();
+
+    assert!(backup.check(&saved, &backup, &[(LOG, 30)]).await.unwrap_err().is::<OtherLogs>());
+    backup.check(&saved, &backup, &[(LogId(LOG.0 + 1), 30)]).await.unwrap();
 }
 
 #[tokio::test]

@@ -8,17 +8,17 @@ use crate::rulebook::trusted_from;
 use crate::segment::Segment;
 
 impl Cluster {
-    fn now(&self) -> u64 {
+    pub(super) fn now(&self) -> u64 {
         wire::unix_ms() + self.skipped_ms.load(Relaxed)
     }
 
-    fn line_in(&self, group: &str, text: &str) -> LogEntry {
+    pub(super) fn line_in(&self, group: &str, text: &str) -> LogEntry {
         let mut version = Version::default();
         Arc::make_mut(&mut version.integrations).log_group = Some(group.into());
         LogEntry { stream: Some(LogStream::new(&version, 0)), ..line(self.now(), text) }
     }
 
-    fn set_limit(&self, group: &str, limit: Limit, longest_days: u32) {
+    pub(super) fn set_limit(&self, group: &str, limit: Limit, longest_days: u32) {
         let limits = GroupLimits {
             tagged: [(LogGroupTag::of(group), limit)].into(),
             notices: limit.union(Limit::default()),
@@ -43,7 +43,7 @@ impl Cluster {
 }
 
 /// Waits until the shard's objects, in the chain or not, have just these lines.
-async fn until_only(node: &Store, expected: &[&str]) {
+pub(super) async fn until_only(node: &Store, expected: &[&str]) {
     let (storage, shard, began) = (&node.storage, Shard::of(LOG), std::time::Instant::now());
     loop {
         sweep(node).await;
