@@ -193,24 +193,28 @@ def ending_after_a_stall(cluster, tenant, then, also_held=nullcontext):
     )[0]
 
 
-def test_a_stall_of_the_worker_that_held_nothing_up_does_not_hide_a_timeout(cluster):
+@pytest.mark.parametrize(
+    "then", ["pass", "[print('a line') for _ in range(10)]"], ids=["idle", "a few lines"]
+)
+def test_a_stall_of_the_worker_that_held_nothing_up_does_not_hide_a_timeout(cluster, then):
     """A busy machine may stall the guard too, and the other verdict is then right."""
     tenant = deploy(cluster.new_tenant(), Timeout=4)
 
-    eventually(lambda: ending_after_a_stall(cluster, tenant, "pass") == "timed out", within=200)
+    eventually(lambda: ending_after_a_stall(cluster, tenant, then) == "timed out", within=200)
 
 
 @pytest.mark.parametrize(
     "then, also_held",
     [
         ("print('x' * 500_000)", nullcontext),
+        ("for _ in range(1000): os.write(1, b'.'); time.sleep(0.0001)\npass", nullcontext),
         (
             "import urllib.request as web; web.http.client.HTTPConnection('127.0.0.1', 902).request('GET', '/')",
             nullcontext,
         ),
         ("pass", guard_held),
     ],
-    ids=["output", "call", "whole machine"],
+    ids=["output", "small writes", "call", "whole machine"],
 )
 def test_a_stall_that_may_have_held_the_run_up_excuses_its_timeout(cluster, then, also_held):
     tenant = deploy(cluster.new_tenant(), Timeout=8)

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use std::{io, mem};
 
 use fairness::{Stalls, ThreadShare, TokenBucket};
-use init::output::{CHUNK_BYTES, Line, LineJoiner};
+use init::output::{CHUNK_BYTES, Frames, Line, LineJoiner, UNKNOWN_WRITER};
 use linux::sys;
 use model::{LogContent, TenantId};
 use tokio::io::unix::AsyncFd;
@@ -28,6 +28,8 @@ const BYTES_PER_SECOND: u64 = 1_000_000;
 const BURST: Duration = Duration::from_secs(8);
 /// Charged on top of a line's text, so that empty lines are not free.
 const LINE_COST_BYTES: usize = 64;
+/// The socket has room for more small writes than this. The kernel charges each up to 1,280 of its [`CHUNK_BYTES`].
+const FEW_WRITES: usize = 40;
 
 /// A sandbox's standard output and error. It is read in the background, within the tenant's share of the worker's
 /// thread, until this is dropped.
@@ -45,7 +47,7 @@ struct Reader {
     share: Rc<ThreadShare>,
     total_bytes: Cell<u64>,
     stalls: Rc<Stalls<Duration>>,
-    stalled_by_last_read: Cell<Duration>,
+    stalled_by_last_backlog: Cell<Duration>,
     /// It is set at the end.
     was_reset: SetOnce<bool>,
 }
@@ -61,7 +63,7 @@ impl Log {
             share: thread_share(tenant),
             total_bytes: Cell::new(0),
             stalls: thread_stalls(),
-            stalled_by_last_read: Cell::default(),
+            stalled_by_last_backlog: Cell::default(),
             was_reset: SetOnce::new(),
         });
         let background = AbortOnDropHandle::new(spawn_local(reader.clone().read_to_end()));
@@ -75,9 +77,9 @@ impl Log {
         RefMut::map(lines, |lines| &mut lines.limiter.writer)
     }
 
-    /// The [total](Stalls::total) of this thread's stalls when there was last anything to read.
-    pub fn stalled_by_last_read(&self) -> Duration {
-        self.reader.stalled_by_last_read.get()
+    /// The [total](Stalls::total) of this thread's stalls when so much was last unread that the sandbox may have had to wait.
+    pub fn stalled_by_last_backlog(&self) -> Duration {
+        self.reader.stalled_by_last_backlog.get()
     }
 
     /// Waits for init to end, and says whether it was [killed](init::output::workers_pair).
@@ -166,7 +168,9 @@ impl Reader {
                 _ = self.was_reset.set(read.is_err());
             }
             let length = read?;
-            self.stalled_by_last_read.set(self.stalls.total(linux::now()));
+            if may_have_filled_socket(&chunk[..length]) {
+                self.stalled_by_last_backlog.set(self.stalls.total(linux::now()));
+            }
             self.total_bytes.update(|total| total + length as u64);
             if let Some((late, _)) = &mut *self.late.borrow_mut() {
                 late.add(&chunk[..length]);
@@ -177,6 +181,16 @@ impl Reader {
             }
             Ok(length)
         })
+    }
+}
+
+/// Given what one read has returned. A short one has emptied the socket. A frame is one write, and any other byte may be one.
+fn may_have_filled_socket(bytes: &[u8]) -> bool {
+    bytes.len() >= TURN_BYTES || {
+        let mut writes = 0;
+        Frames::default()
+            .split(bytes, |writer, part| writes += if writer == UNKNOWN_WRITER { part.len() } else { 1 });
+        writes > FEW_WRITES
     }
 }
 
@@ -297,6 +311,26 @@ mod tests {
         }
         assert_eq!(kept + dropped, 1000 * chunk.len());
         assert!((kept as u64) < (BURST.as_secs() + 1) * BYTES_PER_SECOND);
+    }
+
+    #[test]
+    fn a_socket_that_has_refused_a_write_is_known_to_have_been_full() {
+        use std::io::{Read, Write};
+
+        for (bytes, is_framed) in [1, 30, 300, 3000].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+            let (mut reader, mut writer) = init::output::pair().unwrap();
+            writer.set_nonblocking(true).unwrap();
+            let mut write = vec![b'.'; bytes];
+            if is_framed {
+                let text = mem::take(&mut write);
+                init::output::frame(&mut write, 7, &text);
+            }
+            while writer.write(&write).is_ok() {}
+
+            let mut chunk = [0; TURN_BYTES];
+            let length = reader.read(&mut chunk).unwrap();
+            assert!(may_have_filled_socket(&chunk[..length]), "{bytes} {is_framed}");
+        }
     }
 
     #[test]

@@ -304,7 +304,7 @@ impl Sandbox {
         }
         let stalled = match stalled_while_sending.get() {
             Some(while_sending) if self.has_only_printed_since(time.start, room_for_tmp) => {
-                while_sending.max(self.log.stalled_by_last_read().saturating_sub(stalled_before))
+                while_sending.max(self.log.stalled_by_last_backlog().saturating_sub(stalled_before))
             }
             _ => stalled(),
         };
@@ -317,8 +317,8 @@ impl Sandbox {
         })
     }
 
-    /// Whether the machine has kept running, and the sandbox has needed the worker for nothing but its output. A stall after its
-    /// last line has then taken none of its time. What it asked for during a recent stall may not have been noticed yet.
+    /// Whether the machine has kept running, and the sandbox has needed the worker for nothing but its output. A stall in which
+    /// that found room has then taken none of its time. What it asked for during a recent stall may not have been noticed yet.
     fn has_only_printed_since(&self, began: Duration, room_for_tmp_then: u64) -> bool {
         let now = linux::now();
         !self.is_replying
