@@ -253,12 +253,14 @@ def test_a_read_waits_for_a_change_that_is_slow(own_cluster):
     reader = tenant.connect(frontend=1)
 
     def start_a_read_and_lag():
-        threading.Thread(target=reader.list_functions).start()
-        time.sleep(1.5)
+        with suppress(RuntimeError):  # The test has ended.
+            reads.submit(reader.list_functions)
+            time.sleep(1.5)
 
-    before_each_message_to_control(cluster, start_a_read_and_lag)
+    with ThreadPoolExecutor(32) as reads:
+        before_each_message_to_control(cluster, start_a_read_and_lag)
 
-    assert tenant.http("POST", "/lanternfish/v1/keys").status == 201
+        assert tenant.http("POST", "/lanternfish/v1/keys").status == 201
 
 
 def test_a_change_that_reads_keep_cancelling_soon_gets_an_error(own_cluster):
