@@ -268,3 +268,30 @@ Three models that had written none of them read each change. Most were as strict
 | Two of Kafka's `LATEST` | A mapping with no stored ends is no longer tested after an upgrade has been finished | Tested on both sides of the finish, also in a group with some offsets. There a partition without one is read from its oldest record, where the old test skipped it: 0.3.0's commits look like any tool's, so it can't be told from a partition that was added |
 | The machine's own kill for memory | Unlike its old script, it does not check that an event runs again | `test_an_event_runs_again_after_the_kernel_has_killed_it_for_another_programs_memory` does |
 | Two of log groups' retention and deletion | They allow 30 and 180 s, not the 5 that they had while expected to fail | Kept |
+
+## Tests that demand a timeout
+
+CI failed one of them with "its worker was held up". [Its own attack stalls the worker](bugs/busy_worker_hides_a_timeout.md#a-handler-that-stalls-its-own-worker), and that no longer hides the timeout.
+But a stall of 45 ms at the deadline, or of 200 ms at a time when the run needed the worker, makes `OutcomeUnknown` the true answer, and that attack can do it to any test that runs beside it.
+
+Taking the best of three was rejected before, since a system that is wrong half of the time would pass. These tests now make their call through `harness.scenes`. Another process samples the nodes' threads in `/proc` every 2 ms,
+and asks the nodes nothing. A scene is set again only if the answer is one of those below, and that process saw the stall which explains it. The assertions are as they were, and ten spoiled scenes fail the test.
+
+| The answer | The stall that must have been seen |
+|---|---|
+| "had not answered by the deadline" | 20 ms of a worker's loop or a front-end's thread as the run was sent, or of a worker's loop as it ended |
+| "was held up", or a 503 for want of time | 200 ms of one thread in all, in stalls of 40 ms or more |
+
+We timed out a handler that prints, on a machine with a load near 60.
+
+| | Runs | `OutcomeUnknown` | Of those, with no stall seen | Timeouts in which a wrong answer would have been excused |
+|---|---|---|---|---|
+| Before the fix, with `--stalls` | 80 | 15 | 0 | |
+| After it, with `--stalls` | 80 | 9 | 0 | Most |
+| After it, without | 80 | 0 | | 5 as unanswered, and none as held up |
+
+So the old tests would have failed about one time in five with `--stalls`, and a system that is wrong is still caught in over nine runs of ten on a busy machine. Those figures are of a first version, which added up the stalls of all threads.
+Each thread is now judged alone. The watcher can't tell its own stall from a pause of the machine, so as root it has real-time priority.
+
+`test_a_reader_that_outlasts_the_timeout_gets_a_broken_response` now also demands that the timeout is the only verdict in the log, and `test_a_sandbox_that_timed_out_is_replaced_before_the_next_invoke_asks` counts inits only once its own sandbox's is in the log.
+`test_a_read_waits_for_a_change_that_is_slow` now waits for the reads that it starts.

@@ -12,7 +12,7 @@ from urllib.parse import urlsplit
 import pytest
 import urllib3
 from botocore.exceptions import ClientError
-from harness import INVOKE, Caller, eventually, refused, sample_code, zip_of
+from harness import INVOKE, Caller, eventually, refused, sample_code, scenes, zip_of
 
 
 @pytest.fixture
@@ -201,12 +201,17 @@ def test_an_init_that_crashes_fails_each_invoke_until_it_is_fixed(tenant, client
 
 
 def test_an_init_that_hangs_times_out(tenant, client, single, runtime):
-    single(runtime, Timeout=3, Environment={"Variables": {"INIT": "hang"}})
-    began = time.monotonic()
+    single(runtime, Timeout=3)
 
-    assert tenant.invoke().error["errorType"] == "Sandbox.Timedout"
+    for scene in scenes(tenant.cluster):
+        # A second invoke would join the first one's init, and meet that limit sooner.
+        hang = {"INIT": "hang", "SCENE": str(scene.number)}
+        client.update_function_configuration(FunctionName="sample", Environment={"Variables": hang})
+        began = time.monotonic()
+        answer = scene.watch(tenant.invoke)
+        assert time.monotonic() - began < 9, "the answer waited for the init's own limit of 10 s"
 
-    assert time.monotonic() - began < 9, "the answer waited for the init's own limit of 10 s"
+    assert answer.error["errorType"] == "Sandbox.Timedout", answer.error
     client.update_function_configuration(FunctionName="sample", Environment={}, Timeout=30)
     assert tenant.invoke().result
 
@@ -233,10 +238,12 @@ def test_a_handler_that_throws_keeps_its_sandbox(tenant, single, runtime):
 )
 def test_a_handler_that_dies_or_hangs_is_replaced(tenant, single, runtime, event, error_type):
     single(runtime, Timeout=4 if "sleep_ms" in event else 30)
-    before = tenant.invoke().result["sandbox"]
 
-    assert tenant.invoke(event=event).error["errorType"] == error_type
+    for scene in scenes(tenant.cluster):
+        before = tenant.invoke().result["sandbox"]
+        answer = scene.watch(tenant.invoke, event=event)
 
+    assert answer.error["errorType"] == error_type, answer.error
     assert tenant.invoke().result["sandbox"] != before
 
 

@@ -10,7 +10,7 @@ from signal import SIGCONT, SIGKILL, SIGSTOP
 
 import pytest
 import urllib3
-from harness import eventually, refused, require, run, skip_unless, zip_of
+from harness import eventually, refused, require, run, scenes, skip_unless, zip_of
 from harness.clocks import restart_with_clock
 from harness.events import HANDLER, arn, dead_letters, deploy, runs, send
 from harness.links import dial
@@ -45,12 +45,16 @@ def on_success(tenant, source, destination):
     ],
     ids=["slow_to_die", "shuts_its_channel"],
 )
-def test_a_handler_cannot_pass_its_failure_off_as_the_platforms(tenant, misdeed):
-    deploy_without_retries(tenant, in_handler=misdeed, Timeout=6, MemorySize=3008)
+def test_a_handler_cannot_pass_its_failure_off_as_the_platforms(cluster, misdeed):
+    def fail(tenant):
+        """The log has the verdict on each run."""
+        send(tenant, {"sleep": 60})
+        return eventually(lambda: dead_letters(tenant)), tenant.cli("logs", "mail").stdout
 
-    send(tenant, {"sleep": 60})
+    for scene in scenes(cluster):
+        deploy_without_retries(tenant := cluster.new_tenant(), in_handler=misdeed, Timeout=6, MemorySize=3008)
+        [letter], _ = scene.watch(fail, tenant)
 
-    [letter] = eventually(lambda: dead_letters(tenant))
     assert (letter["cause"], letter["attempts"]) == ("RetriesExhausted", 1)
     assert len(eventually(lambda: runs(tenant))) == 1
 

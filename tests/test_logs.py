@@ -6,7 +6,7 @@ import re
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import eventually, refused, zip_of
+from harness import eventually, refused, scenes, zip_of
 from harness.events import json_lines
 
 GROUP = {"logGroupName": "/aws/lambda/sample"}
@@ -74,9 +74,12 @@ def test_memory_that_a_run_used_and_freed_is_in_its_report(tenant):
 )
 def test_a_run_that_dies_leaves_a_line_and_a_status(tenant, event, line, status):
     tenant.deploy(Timeout=3 if "sleep_ms" in event else 30)
-    eventually(lambda: "FunctionError" not in tenant.invoke().response)
 
-    _, explanation, _, report = log_of(tenant, tenant.invoke(event=event))
+    for scene in scenes(tenant.cluster):
+        eventually(lambda: "FunctionError" not in tenant.invoke().response)
+        answer = scene.watch(tenant.invoke, event=event)
+
+    _, explanation, _, report = log_of(tenant, answer)
 
     assert explanation.endswith(line) and report.endswith(status)
     assert printed(tenant)[-1] == explanation
@@ -97,10 +100,13 @@ def test_what_init_prints_is_filed_under_the_request_that_caused_it(tenant):
     assert report.endswith("Error Type: Runtime.ExitError")
 
 
-def test_an_invoke_that_times_out_during_init_says_so(tenant):
-    tenant.deploy(Timeout=2, Environment={"Variables": {"INIT": "hang"}})
+def test_an_invoke_that_times_out_during_init_says_so(cluster):
+    for scene in scenes(cluster):
+        tenant = cluster.new_tenant()
+        tenant.deploy(Timeout=2, Environment={"Variables": {"INIT": "hang"}})
+        answer = scene.watch(tenant.invoke)
 
-    *_, explanation, _, report = sorted(log_of(tenant, tenant.invoke()), key=lambda line: "START" not in line)
+    *_, explanation, _, report = sorted(log_of(tenant, answer), key=lambda line: "START" not in line)
 
     assert "still initializing" in explanation and report.endswith("Status: timeout")
 

@@ -15,7 +15,7 @@ from urllib.parse import urlencode, urlsplit
 
 import pytest
 import urllib3
-from harness import SAMPLE, Hold, browse, eventually, refused, require, run, zip_of
+from harness import SAMPLE, Hold, browse, eventually, refused, require, run, scenes, zip_of
 from harness.code import SAMPLES, go_program
 from test_history import until_counted
 
@@ -140,8 +140,13 @@ def test_a_run_that_fails_in_mid_stream_never_looks_complete(tenant, runtime, fa
         done = run(*command, f"{url}?{urlencode(wanted)}", check=False)
         return done.stdout, done.returncode
 
-    eventually(lambda: browse("GET", url).status == 201)
-    body, ending = Stream(tenant, wanted).rest()
+    def read():
+        body, ending = Stream(tenant, wanted).rest()
+        return body[:100], ending
+
+    for scene in scenes(tenant.cluster):
+        eventually(lambda: browse("GET", url).status == 201)
+        body, ending = scene.watch(read)
     assert body.startswith(b"first") and ending["ErrorCode"] == error
     partial_file, stream_error = 18, 92
     assert curl("--http1.1") == ("201", partial_file)
@@ -358,16 +363,25 @@ def test_nor_is_one_that_was_held_up_a_little_at_a_time(stoppable, stall):
     reading.result()
     assert events[-1]["InvokeComplete"]["ErrorCode"] == "Lanternfish.OutcomeUnknown"
     # A front-end that wakes after the deadline gives that answer too, whatever the worker made of the run.
-    verdicts = eventually(lambda: re.findall("was held up|timed out", tenant.cli("logs", "sample").stdout))
-    assert set(verdicts) == {"was held up"}
+    assert set(logged_verdicts(tenant)) == {"was held up"}
 
 
-def test_a_reader_that_outlasts_the_timeout_gets_a_broken_response(tenant):
-    url = deploy(tenant, Timeout=3)
-    eventually(lambda: browse("GET", url).status == 201)
-    page = open_url(url, {"megabytes": 100})
+def logged_verdicts(tenant):
+    return eventually(lambda: re.findall("was held up|timed out", tenant.cli("logs", "sample").stdout))
 
-    eventually(lambda: "timed out" in tenant.cli("logs", "sample").stdout)
+
+def time_out_reading(cluster, read):
+    """Asserts that the run times out. Gives its tenant, and what `read` made of its URL."""
+    for scene in scenes(cluster):
+        url = deploy(tenant := cluster.new_tenant(), Timeout=3)
+        eventually(lambda: browse("GET", url).status == 201)  # noqa: B023
+        result, verdicts = scene.watch(lambda: (read(url), logged_verdicts(tenant)))  # noqa: B023
+    assert verdicts == ["timed out"]
+    return tenant, result
+
+
+def test_a_reader_that_outlasts_the_timeout_gets_a_broken_response(cluster):
+    tenant, page = time_out_reading(cluster, lambda url: open_url(url, {"megabytes": 100}))
 
     [blocked_ms] = re.findall(r"(\d+) ms of that for its client", tenant.cli("logs", "sample").stdout)
     assert int(blocked_ms) > 1000
@@ -376,13 +390,8 @@ def test_a_reader_that_outlasts_the_timeout_gets_a_broken_response(tenant):
 
 
 @pytest.mark.parametrize("protocol", ["--http1.1", "--http2-prior-knowledge"])
-def test_a_steadily_slow_reader_times_the_run_out(tenant, protocol):
+def test_a_steadily_slow_reader_times_the_run_out(cluster, protocol):
     require("curl")
-    url = deploy(tenant, Timeout=3)
-    eventually(lambda: browse("GET", url).status == 201)
-
     slowly = "--silent --limit-rate 100k --max-time 4 --output /dev/null".split()
-    run("curl", protocol, *slowly, f"{url}?megabytes=100", check=False)
 
-    verdicts = eventually(lambda: re.findall("was held up|timed out", tenant.cli("logs", "sample").stdout))
-    assert verdicts == ["timed out"]
+    time_out_reading(cluster, lambda url: run("curl", protocol, *slowly, f"{url}?megabytes=100", check=False))

@@ -8,3 +8,4 @@ from .load import Load
 from .machines import Machines
 from .support import ROOT, at_once, browse, eventually, exclusively, refused, require, run, skip_unless
 from .tenant import INVOKE, ROLE, SAMPLE, Answer, Caller, Tenant
+from .timeouts import scenes

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import eventually, run, skip_unless
+from harness import eventually, run, scenes, skip_unless
 from harness.hostile import Function, printed
 
 pytestmark = pytest.mark.xdist_group("hostile")
@@ -56,13 +56,14 @@ def test_a_workers_sandboxes_can_hold_only_seven_eighths_of_the_pid_numbers(fres
     assert int(run("nsenter", "--pid", "--target", keeper, "cat", setting).stdout) == machines // 8 * 7
 
 
-def test_a_fork_bomb_dies_with_its_invoke(fresh):
-    function = fresh(Timeout=5, MemorySize=512)
-    function.mark_sandbox()
-    answer = function.attack("fork_bomb")
+def test_a_fork_bomb_dies_with_its_invoke(cluster, fresh):
+    for scene in scenes(cluster):
+        function = fresh(Timeout=5, MemorySize=512)
+        function.mark_sandbox()
+        answer = scene.watch(function.attack, "fork_bomb")
+        function.until_marked_sandbox_is_gone()
     assert answer.error["errorType"] in ("Sandbox.Timedout", "Runtime.OutOfMemory"), answer.error
     eventually(lambda: "forking" in function.tenant.cli("logs", function.name).stdout)
-    function.until_marked_sandbox_is_gone()
 
 
 @pytest.mark.parametrize("kind", ["heap", "memfd"])
@@ -172,12 +173,14 @@ def test_a_sandbox_whose_system_calls_outlast_its_freeze_is_killed(fresh):
 
 
 @pytest.mark.parametrize("then, error", [("spin", "Sandbox.Timedout"), ("exit", "Runtime.ExitError")])
-def test_a_daemon_dies_with_a_failed_invoke(then, error, fresh):
-    function = fresh(Timeout=5)
-    function.mark_sandbox()
-    assert function.attack("start_daemon", then).error["errorType"] == error
+def test_a_daemon_dies_with_a_failed_invoke(then, error, cluster, fresh):
+    for scene in scenes(cluster):
+        function = fresh(Timeout=5)
+        function.mark_sandbox()
+        answer = scene.watch(function.attack, "start_daemon", then)
+        function.until_marked_sandbox_is_gone()
+    assert answer.error["errorType"] == error, answer.error
     eventually(lambda: "the daemon runs" in function.tenant.cli("logs", function.name).stdout)
-    function.until_marked_sandbox_is_gone()
 
 
 def test_connections_to_the_api_are_limited_by_the_sandboxs_memory(cluster, sandbox_kind):

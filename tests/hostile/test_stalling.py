@@ -8,21 +8,22 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import at_once, eventually
+from harness import at_once, eventually, scenes
 from harness.hostile import Function, from_outside, worker
 
 pytestmark = pytest.mark.xdist_group("hostile")
 
 
-def test_a_sandbox_that_is_slow_to_die_takes_no_other_with_it(fresh):
+def test_a_sandbox_that_is_slow_to_die_takes_no_other_with_it(cluster, fresh):
     """If a run outlives its lease, the guard kills every sandbox on the worker."""
-    function = fresh(Timeout=12, MemorySize=2500)
-    function.mark_sandbox()
-    with function.scheduled_as_asked():
-        error = function.attack("die_slowly", 8).error
-    assert error["errorType"] == "Sandbox.Timedout", error
+    for scene in scenes(cluster):
+        function = fresh(Timeout=12, MemorySize=2500)
+        function.mark_sandbox()
+        with function.scheduled_as_asked():
+            answer = scene.watch(function.attack, "die_slowly", 8)
+        function.until_marked_sandbox_is_gone()
+    assert answer.error["errorType"] == "Sandbox.Timedout", answer.error
     eventually(lambda: "multiplied" in function.tenant.cli("logs", function.name).stdout)
-    function.until_marked_sandbox_is_gone()
     assert function.got("nothing") == "nothing"
 
 
