@@ -8,8 +8,8 @@ use anyhow::Context;
 use function_logs::AskOwners;
 use futures::future::BoxFuture;
 use model::{
-    Epoch, FunctionId, HostId, NodeConfig, PartitionId, PlacementId, Revision, Role, Seen, TenantId,
-    TenantMetrics, Topology, VersionId,
+    Epoch, FunctionId, HostId, NodeConfig, PartitionId, PlacementId, ProtocolVersion, Revision, Role, Seen,
+    TenantId, TenantMetrics, Topology, VersionId,
 };
 use protocol::{
     AliasMove, Answer, HostLeases, InitCheck, PartitionStatus, PrewarmProgress, Query, TemplateState, Ticket,
@@ -34,6 +34,7 @@ pub async fn confirm_everywhere(config: &NodeConfig, revision: Revision) -> anyh
 
 #[derive(Clone)]
 pub struct Owners {
+    cluster_version: fn() -> ProtocolVersion,
     /// Has a receiver for each link that is up.
     queries: broadcast::Sender<Query>,
     statuses: broadcast::Sender<(PlacementId, Vec<PartitionStatus>)>,
@@ -48,19 +49,13 @@ pub struct Owners {
 }
 
 /// A move that took another's answer would have two questions on their way, and the owner would take the second for a prompt one.
-#[derive(Clone, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 struct MoveSubject(VersionId, Option<u64>);
 
-impl MoveSubject {
-    fn new(to: VersionId, shifts_at: Option<u64>) -> Self {
-        const ECHOED_FROM: model::ProtocolVersion = model::ProtocolVersion(11);
-        Self(to, shifts_at.filter(|_| wire::cluster_version() >= ECHOED_FROM))
-    }
-}
-
 impl Owners {
-    pub fn link(topology: &Topology, identity: &wire::Identity) -> Self {
-        let owners = Self {
+    fn unlinked(cluster_version: fn() -> ProtocolVersion) -> Self {
+        Self {
+            cluster_version,
             queries: broadcast::Sender::new(4096),
             statuses: broadcast::Sender::new(256),
             counts: broadcast::Sender::new(4096),
@@ -71,7 +66,11 @@ impl Owners {
             applied: broadcast::Sender::new(4096),
             checked_keys: broadcast::Sender::new(4096),
             leases: broadcast::Sender::new(1024),
-        };
+        }
+    }
+
+    pub fn link(topology: &Topology, identity: &wire::Identity) -> Self {
+        let owners = Self::unlinked(wire::cluster_version);
         for (node, address) in (0..).map(PlacementId).zip(topology.addresses(Role::Placement)) {
             let (owners, identity) = (owners.clone(), identity.clone());
             tokio::task::spawn_local(async move {
@@ -133,9 +132,14 @@ impl Owners {
     /// Starts some of the sandboxes that an alias's next version needs. Returns whether to ask again.
     pub async fn prewarm(&self, partition: PartitionId, alias_move: AliasMove) -> PrewarmProgress {
         let query = Query::Prewarm { partition, alias_move };
-        self.ask_about(MoveSubject::new(alias_move.to, alias_move.shifts_at), query, &self.prewarming)
+        self.ask_about(self.move_subject(alias_move.to, alias_move.shifts_at), query, &self.prewarming)
             .await
             .unwrap_or_default()
+    }
+
+    fn move_subject(&self, to: VersionId, shifts_at: Option<u64>) -> MoveSubject {
+        const ECHOED_FROM: ProtocolVersion = ProtocolVersion(11);
+        MoveSubject(to, shifts_at.filter(|_| (self.cluster_version)() >= ECHOED_FROM))
     }
 
     /// Starts a sandbox of a version, unless it has one.
@@ -220,7 +224,7 @@ impl Owners {
                     }
                     Ok(Answer::Initialized { version, sandboxes }) => _ = self.counts.send((version, sandboxes)),
                     Ok(Answer::Template { version, state }) => _ = self.templates.send((version, state)),
-                    Ok(Answer::Prewarm { version, progress, shifts_at }) => _ = self.prewarming.send((MoveSubject::new(version, shifts_at), progress)),
+                    Ok(Answer::Prewarm { version, progress, shifts_at }) => _ = self.prewarming.send((self.move_subject(version, shifts_at), progress)),
                     Ok(Answer::InitChecked { version, state }) => _ = self.init_checks.send((version, state)),
                     Ok(Answer::Status(partitions)) => _ = self.statuses.send((node, partitions)),
                     Ok(Answer::TenantMetrics(ticket, figures)) => _ = self.figures.send((ticket, figures)),
@@ -260,5 +264,39 @@ impl AskOwners for Owners {
             _ = timeout(STATUS_WITHIN, gather).await;
             all
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use futures::poll;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_move_does_not_take_the_answer_to_another_move_to_its_version() {
+        let (owners, to) = (Owners::unlinked(|| ProtocolVersion(11)), VersionId(7));
+        let alias_move = AliasMove {
+            tenant: TenantId(1),
+            function: FunctionId(1),
+            from: [None; 2],
+            canary_parts_per_million: 0,
+            to,
+            parts_per_million: 1_000_000,
+            shifts_at: Some(1),
+        };
+        let progress = PrewarmProgress { is_under_way: true, is_large: true };
+        let answer =
+            |shifts_at| owners.prewarming.send((owners.move_subject(to, Some(shifts_at)), progress)).unwrap();
+        let mut question = pin!(owners.prewarm(PartitionId(0), alias_move));
+        assert!(poll!(&mut question).is_pending());
+
+        answer(2);
+        assert!(poll!(&mut question).is_pending());
+
+        answer(1);
+        assert_eq!(question.await, progress);
     }
 }
