@@ -15,7 +15,7 @@ use protocol::*;
 use crate::balance::Owned;
 use crate::candidate::Candidate;
 use crate::overload::{AcquireQueue, QueuedAcquire};
-use crate::owner::Owner;
+use crate::owner::{Incoming, Owner};
 use crate::time::AwakeClock;
 use crate::tuning::MAX_ACQUIRE_DELAY;
 use crate::{Time, Zones};
@@ -102,44 +102,35 @@ impl Placement {
     }
 
     pub fn request(&mut self, caller: CallerId, request: Request, now: Time, out: &mut Vec<Effect>) {
-        self.take_in(caller, request, false, now, out);
+        self.take_in(Incoming { caller, request, must_queue: false }, now, out);
     }
 
     /// Takes a request that the node has no time for just now. The node must then call
     /// [`serve_queued`](Self::serve_queued) until the queue is empty, and until then all acquires join it.
     pub fn enqueue(&mut self, caller: CallerId, request: Request, now: Time, out: &mut Vec<Effect>) {
-        self.take_in(caller, request, true, now, out);
+        self.take_in(Incoming { caller, request, must_queue: true }, now, out);
     }
 
-    fn take_in(
-        &mut self,
-        caller: CallerId,
-        request: Request,
-        must_queue: bool,
-        now: Time,
-        out: &mut Vec<Effect>,
-    ) {
-        match request.question().and_then(|(partition, _)| self.owner(partition, now, out)) {
+    fn take_in(&mut self, incoming: Incoming, now: Time, out: &mut Vec<Effect>) {
+        match incoming.request.question().and_then(|(partition, _)| self.owner(partition, now, out)) {
             Some((owner, mut context)) if owner.needs_witness() => {
-                owner.await_witness(caller, request, must_queue, &mut context)
+                owner.await_witness(incoming, &mut context)
             }
-            _ => self.serve(caller, request, must_queue, now, out),
+            _ => self.serve(incoming, now, out),
         }
     }
 
     fn serve_witnessed(&mut self, partition: PartitionId, now: Time, out: &mut Vec<Effect>) {
         while let Some((owner, mut context)) = self.owner(partition, now, out)
-            && let Some(it) = owner.take_witnessed(&mut context)
+            && let Some(incoming) = owner.take_witnessed(&mut context)
         {
-            self.serve(it.caller, it.request, it.must_queue, now, out);
+            self.serve(incoming, now, out);
         }
     }
 
     fn serve(
         &mut self,
-        caller: CallerId,
-        request: Request,
-        must_queue: bool,
+        Incoming { caller, request, must_queue }: Incoming,
         now: Time,
         out: &mut Vec<Effect>,
     ) {

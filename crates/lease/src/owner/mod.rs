@@ -56,6 +56,7 @@ use recount::Recounts;
 use seats::{SeatId, Seats};
 use templates::Templates;
 use unreported::UnreportedUsage;
+pub(crate) use witness::Incoming;
 use witness::Witnesses;
 
 use crate::budget::Rank;

@@ -22,8 +22,8 @@ const WITNESSES_FROM: ProtocolVersion = ProtocolVersion(11);
 pub struct Witnesses {
     /// Ours, unless any successor would be paused with us.
     machine: Option<IpAddr>,
-    /// Callers' windows bound these.
-    waiting: VecDeque<Unwitnessed>,
+    /// With their times of arrival. Callers' windows bound these.
+    waiting: VecDeque<(Time, Incoming)>,
     /// A pause before this time would have been noticed.
     witnessed: Option<Time>,
     asked_at: Option<Time>,
@@ -32,8 +32,7 @@ pub struct Witnesses {
 }
 
 #[derive(Clone, Debug, Hash)]
-pub struct Unwitnessed {
-    arrived: Time,
+pub struct Incoming {
     pub caller: CallerId,
     pub request: Request,
     /// The node had no time for it when it arrived.
@@ -46,11 +45,11 @@ impl Witnesses {
     }
 
     pub fn forget(&mut self, caller: CallerId) {
-        self.waiting.retain(|it| it.caller != caller);
+        self.waiting.retain(|(_, it)| it.caller != caller);
     }
 
     pub fn waiters(&self) -> impl Iterator<Item = (CallerId, Ticket)> {
-        self.waiting.iter().filter_map(|it| Some((it.caller, it.request.question()?.1)))
+        self.waiting.iter().filter_map(|(_, it)| Some((it.caller, it.request.question()?.1)))
     }
 }
 
@@ -59,21 +58,15 @@ impl Owner {
         self.witnesses.machine.is_some() && self.catalog.version >= WITNESSES_FROM
     }
 
-    pub fn await_witness(
-        &mut self,
-        caller: CallerId,
-        request: Request,
-        must_queue: bool,
-        context: &mut Context,
-    ) {
-        self.witnesses.waiting.push_back(Unwitnessed { arrived: context.now, caller, request, must_queue });
+    pub fn await_witness(&mut self, incoming: Incoming, context: &mut Context) {
+        self.witnesses.waiting.push_back((context.now, incoming));
         self.ask_witnesses(context);
     }
 
     /// The next request that may be answered now.
-    pub fn take_witnessed(&mut self, context: &mut Context) -> Option<Unwitnessed> {
-        let arrived = self.witnesses.waiting.front()?.arrived;
-        self.has_witness_for(arrived, context).then(|| self.witnesses.waiting.pop_front())?
+    pub fn take_witnessed(&mut self, context: &mut Context) -> Option<Incoming> {
+        let arrived = self.witnesses.waiting.front()?.0;
+        self.has_witness_for(arrived, context).then(|| Some(self.witnesses.waiting.pop_front()?.1))?
     }
 
     /// If not, one is asked.
