@@ -23,4 +23,10 @@ Nothing knows how long a run will take, so the waits were cut. Two more stories 
 Both waits come out of the handler's time. One that needs over 97% of its timeout, or over 90% after a wait for slots, can end as `OutcomeUnknown`.
 `an_invoke_is_never_begun_too_late_for_its_handler`, in `known_issues.rs`, is expected to fail.
 
+**Tried: no run after a second's wait.** An invoke that had waited that long for silent hosts' slots, as long as 0.3.0 allowed, went on asking only to learn whether its answer was 429. It gave back any lease that it got, and answered 503.
+The story above then passed, and so did the one of the 429. But `a_sale_that_loses_a_worker_and_its_owner_refuses_nobody` refused 12 of its 1,500 buyers, as it had before the wait, so this was not kept.
+
+No rule passes both. Each story has an invoke with a timeout of 30 s that is offered a slot after one to three seconds. They differ only in whether its handler will take 1 s or 28, which is not known until it has run, and
+earlier runs don't tell: the function's only earlier run there took half a second. The deadline can't move (P7). The wait is no longer than the one for a seat or a start, which 0.3.0 had too.
+
 **The rest.** A longer silence can't be told from a lost worker, whose slots may or may not be in use. So some stall always gets the 503 that P5 allows.
