@@ -8,7 +8,7 @@ const CAUSES = {
   EventAgeExceeded: "Too old",
   FunctionGone: "Its function is gone",
   RecursiveLoop: "Its destinations loop",
-  Interrupted: "Interrupted too often",
+  Interrupted: "Interrupted, as by a restore from a backup",
   InitTimedOut: "Its function never finished initializing",
   DestinationDenied: "It succeeded, but its role may not invoke its destination",
   DestinationFull: "It succeeded, but its destination's queue was full",

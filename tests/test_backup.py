@@ -145,6 +145,7 @@ def back_up_and_stop(cluster, folder):
 def follow(caller, cluster):
     caller.cluster = cluster
     caller.client = caller.connect()
+    vars(caller).pop("env", None)
 
 
 def zip_of_function(tenant, name):
@@ -196,11 +197,12 @@ def test_repeating_a_restore_that_was_cut_short_undoes_no_change(own_cluster, tm
     assert first.http("PUT", path, {"Description": "wednesday"}).status == 200
 
 
-def restore_in_place(cluster, file, without=()):
+def restore_in_place(cluster, file, without=(), keeping=None):
     nodes = [node for node in cluster.description["nodes"] if node["name"] not in without]
     for node in reversed(nodes):
         cluster.cli("node", "stop", node["name"])
-        shutil.rmtree(node["data_dir"], ignore_errors=True)
+        if node["role"] != keeping:
+            shutil.rmtree(node["data_dir"], ignore_errors=True)
     cluster.cli("machine", "bootstrap")
     stores = [node["name"] for node in nodes if node["role"] in ("etcd", "nats")]
     for name in stores:

@@ -170,23 +170,6 @@ def test_a_backup_has_the_logs(own_cluster, tmp_path):
     assert printed(tenant) == ["before", "after"]
 
 
-@expected_to_fail("backup_has_no_logs_or_events")
-def test_a_backup_has_the_queued_events(own_cluster, tmp_path):
-    old = own_cluster(*SMALL)
-    tenant = printer(old)
-    old.kill_all("dispatcher")
-    tenant.invoke(event={"text": "queued"}, InvocationType="Event")
-
-    arguments, new = back_up_and_stop(old, tmp_path), own_cluster(*SMALL)
-    assert "no queued events" in new.cli(*arguments).stdout
-
-    follow(tenant, new)
-    eventually(lambda: tenant.cli("logs", "sample", check=False).returncode == 0)
-    tenant.invoke(event={"text": "later", "bursts": 10}, InvocationType="Event")
-    eventually(lambda: printed(tenant).count("later") >= 10)
-    check("queued" in printed(tenant))
-
-
 @expected_to_fail("damaged_code_is_found_too_late")
 def test_one_machines_bucket_has_a_second_copy_of_code(own_cluster):
     cluster = own_cluster(*SMALL)

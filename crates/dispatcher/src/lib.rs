@@ -8,6 +8,7 @@
 //! [`mappings::Pollers`] run the messages of their queues and topics.
 
 mod attempt;
+pub mod backup;
 mod bodies;
 mod claims;
 mod connectivity;

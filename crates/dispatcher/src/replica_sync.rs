@@ -270,12 +270,8 @@ impl ReplicaSync<'_> {
         }
         drop(bodies);
         if !copies.is_empty() {
-            let position = self.replica.append(purpose, &copies).await?;
-            // A damaged server may confirm what it does not keep.
-            ensure!(
-                self.replica.fetch(position).await? == copies,
-                "the copy at {position} can't be read back"
-            );
+            let position =
+                self.replica.append_and_read_back(purpose, &copies, wire::cluster_version()).await?;
             self.enter(Entry { position, records: copies }, Part::History);
         }
         Ok(weight)

@@ -12,6 +12,7 @@ mod message;
 mod queue;
 mod record;
 mod replica;
+mod saved;
 mod write_queue;
 
 pub use backlog::BacklogLimits;
@@ -21,4 +22,5 @@ pub use message::{MAX_EVENT_BYTES, MessageSize};
 pub use queue::{AcceptError, EventQueue, Written};
 pub use record::{BatchId, Failure, Progress, Record, Slot, Writer};
 pub use replica::{Entry, Replica, Replicas};
+pub use saved::{read_saved, write_saved};
 pub use write_queue::WRITE_BURST;

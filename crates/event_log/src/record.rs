@@ -84,7 +84,7 @@ pub struct Failure {
 const PLAIN_FORMAT: u8 = 2;
 /// Events' payloads and errors are left empty in the records, and follow them sealed.
 const SEALED_FORMAT: u8 = 3;
-const SEALED_FROM: ProtocolVersion = ProtocolVersion(11);
+pub(super) const SEALED_FROM: ProtocolVersion = ProtocolVersion(11);
 const SEALED_AS: &str = "events";
 
 /// A checksum, the format, and the records.

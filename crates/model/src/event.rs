@@ -56,7 +56,7 @@ pub enum Cause {
     FunctionGone,
     /// Destinations led to one another in a circle.
     RecursiveLoop,
-    /// Only in dead letters that release 0.1.0 stored: ten of its runs were cut short.
+    /// A restore brought it back, and it may have run since the backup. Or, in release 0.1.0, ten of its runs were cut short.
     Interrupted,
     /// The function's init was still going on at the timeout, on every one of many tries.
     InitTimedOut,

@@ -1,4 +1,4 @@
-//! Backups of tenants, their keys, functions, code, history and logs, and of added runtimes. Queued events are left out.
+//! Backups of tenants, their keys, functions, code, history and logs, and of added runtimes. The caller adds [`Events`].
 //!
 //! A backup is a zip that has etcd's records as of one revision, still sealed. The uploads that they name
 //! are in a [`CodeFolder`], or, up to release 0.1, in the zip itself. Bytecode is left out, and compiled again after a restore.
@@ -64,6 +64,15 @@ type Records = BTreeMap<String, Vec<u8>>;
 pub struct Parts {
     pub history: bool,
     pub logs: bool,
+}
+
+/// The queue's part of a restore.
+#[expect(async_fn_in_trait, reason = "the command has one thread, so its futures need not be `Send`")]
+pub trait Events {
+    /// Called before anything is changed. `seal` is the saved cluster's.
+    async fn check(&mut self, seal: &Seal) -> Result<()>;
+    /// Called once their tenants are back, and again if the restore is cut short.
+    async fn restore(&mut self, seal: &Seal, saved: &Catalog) -> Result<()>;
 }
 
 pub struct Saved {
@@ -177,7 +186,7 @@ pub async fn restore(
     old_seal_key: &Path,
     old_prefix: &str,
     operator: &KeyPair,
-    parts: Parts,
+    (parts, events): (Parts, &mut impl Events),
 ) -> Result<Restored> {
     let mut archive = ZipArchive::new(file).context("this is not a backup")?;
     let origin =
@@ -239,6 +248,7 @@ pub async fn restore(
             )?,
         }
     }
+    events.check(&old_seal).await.context(EVENTS_FAILED)?;
     revocations::inherit(store.bucket()?, &old_bucket)
         .await
         .context("reading which keys the saved cluster has revoked")?;
@@ -291,6 +301,7 @@ pub async fn restore(
     restore.write().await?;
     let hours = config.settings.log_retention_hours;
     let lengthened = retentions::lengthen(&etcd, &catalog, &old_bucket, &old_seal, hours).await?;
+    events.restore(&old_seal, &saved).await.context(EVENTS_FAILED)?;
     inheritance::forget(store.bucket()?).await?;
     restore.finish(&restored_key, identity).await?;
     Ok(Restored::Now { catalog: saved, has_logs, lengthened })
@@ -444,6 +455,7 @@ fn fingerprint(backup: &Records) -> u32 {
     backup.values().fold(0, |sum, value| crc32c::crc32c_append(sum, value))
 }
 
+const EVENTS_FAILED: &str = "restoring events, which --without-events leaves out";
 const INTERFERENCE: &str = "something else is restoring this cluster, or has made a tenant in it";
 
 async fn read_all(etcd: &Etcd) -> Result<(Records, Catalog)> {

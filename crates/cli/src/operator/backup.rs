@@ -10,6 +10,7 @@ use blobs::backup::{CodeFolder, Parts, Restored, Saved};
 use clap::Args;
 use model::Catalog;
 
+use super::backup_events::{self, SavedEvents};
 use crate::files;
 use crate::folder::Folder;
 use crate::output::say;
@@ -25,6 +26,9 @@ pub struct Backup {
     /// Leave out logs, as when there is no room for them
     #[arg(long)]
     without_logs: bool,
+    /// Leave out queued events and dead letters, as when there is no room for them
+    #[arg(long)]
+    without_events: bool,
     #[command(flatten)]
     code: CodeOption,
     #[command(flatten)]
@@ -50,6 +54,11 @@ impl Backup {
             )
             .await?;
         writer.into_inner().map_err(|error| error.into_error())?.sync_all()?;
+        let mut events = None;
+        if !self.without_events {
+            let added = backup_events::save(&self.folder.dir, draft.as_file(), folder, &saved).await;
+            events = Some(added.context("copying events, which --without-events leaves out")?);
+        }
         blobs::backup::verify(&config, BufReader::new(draft.reopen()?)).context("reading the backup back")?;
         draft.persist(&path)?;
         File::open(folder)?.sync_all()?;
@@ -72,10 +81,16 @@ impl Backup {
                 "Warning: no control node answered, and only they would know if the bucket had lost its newest log lines."
             );
         }
-        say!(
-            "A backup has no queued events{}.",
-            if self.without_logs { ", and this one has no logs" } else { "" }
-        );
+        match events {
+            Some((count, None)) => say!("It has {count} queued event(s) and dead letter(s)."),
+            Some((count, Some(error))) => say!(
+                "Warning: it has {count} queued event(s) and dead letter(s), and may lack others: {error:#}."
+            ),
+            None => say!("It has no queued events or dead letters."),
+        }
+        if self.without_logs {
+            say!("It has no logs.");
+        }
         say!("Copied {copied} new zip(s) to {}.", code.0.display());
         say!(
             "Restoring takes that file, that folder and {}; keep a copy of the key elsewhere.",
@@ -98,6 +113,9 @@ pub struct Restore {
     /// Leave out logs, as when their files are lost
     #[arg(long)]
     without_logs: bool,
+    /// Leave out queued events and dead letters, as when the stores have no room for them
+    #[arg(long)]
+    without_events: bool,
     #[command(flatten)]
     code: CodeOption,
     #[command(flatten)]
@@ -112,6 +130,7 @@ impl Restore {
         let seal_key = self.seal_key.unwrap_or_else(|| plan::seal_key_in(dir));
         let operator = files::read_json(&config.credentials_dir.join(plan::OPERATOR_KEY_FILE))?;
         let code = self.code.beside(&self.file);
+        let mut events = SavedEvents::new(dir, &self.file, !self.without_events);
         let restored = blobs::backup::restore(
             &config,
             BufReader::new(file),
@@ -119,14 +138,26 @@ impl Restore {
             &seal_key,
             &plan::bucket::prefix_for(&seal_key)?,
             &operator,
-            Parts { history: !self.without_history, logs: !self.without_logs },
+            (Parts { history: !self.without_history, logs: !self.without_logs }, &mut events),
         )
         .await?;
         match restored {
             Restored::Now { catalog, has_logs, lengthened } => {
                 say!("Restored {}.", contents(&catalog));
+                if events.count > 0 {
+                    say!(
+                        "Its {} event(s) may have run since, so they are dead letters, unless the stores still knew of them. \
+                         Their tenants can run them with `lanternfish events redrive`.",
+                        events.count
+                    );
+                }
+                if !events.are_whole {
+                    say!(
+                        "Warning: queued events and dead letters may be missing. They were left out, or could not be read."
+                    );
+                }
                 say!(
-                    "A backup has no queued events, so those that went with the stores' disks will not run."
+                    "Events that were accepted after the backup, and went with the stores' disks, will not run."
                 );
                 if !has_logs {
                     say!(

@@ -1,6 +1,7 @@
 //! What an operator asks of a running cluster, with the key in its folder.
 
 mod backup;
+mod backup_events;
 mod domains;
 mod partitions;
 mod runtimes;

@@ -142,10 +142,17 @@ impl Plan {
 
     /// What a command needs to call the stores itself. The credentials are left in `scratch`.
     pub fn act_as_control(self, dir: &Path, scratch: &Path) -> Result<NodeConfig> {
+        self.act_as(Role::Control, dir, scratch)
+    }
+
+    pub fn act_as(self, role: Role, dir: &Path, scratch: &Path) -> Result<NodeConfig> {
         let Self { topology, mut settings } = self;
         bucket::locate_for_command(&mut settings.bucket, &topology, dir);
-        let node =
-            topology.with_role(Role::Control).next().context("the cluster has no control node")?.clone();
+        let node = topology
+            .with_role(role)
+            .next()
+            .with_context(|| format!("the cluster has no {role} node"))?
+            .clone();
         let credentials_dir = scratch.join("credentials");
         Secrets::open(dir)?.hand_to(&node, &credentials_dir)?;
         Ok(NodeConfig { node, data_dir: scratch.into(), credentials_dir, topology, settings })
