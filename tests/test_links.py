@@ -1,8 +1,10 @@
 """What a stranger, or whoever has broken into a worker, can do with the cluster's internal ports."""
 
 import http.client
+import socket
 import ssl
 import time
+from contextlib import suppress
 
 import pytest
 from harness import Caller, eventually, run
@@ -42,6 +44,29 @@ def callers(cluster, tmp_path):
 def test_a_node_admits_only_the_roles_that_have_business_with_it(cluster, callers, role, expected):
     admitted = {who for who in callers if is_answered(dial(cluster, role), callers[who], "lanternfish/10")}
     assert admitted == expected
+
+
+def test_only_a_front_end_may_tell_a_worker_where_to_send_its_functions_calls(cluster):
+    with dial(cluster, "frontend") as frontend:
+        host, port = frontend.getpeername()
+    introduce = (
+        b"\4\0" + socket.inet_aton(host) + bytes([port & 127 | 128, port >> 7 & 127 | 128, port >> 14])
+    )
+    ping = ready = b"\0"
+
+    def is_pinged_after(role, *messages):
+        with suppress(ssl.SSLError, ConnectionError):
+            with secured(dial(cluster, "worker"), cluster.credentials(role), "lanternfish/10") as link:
+                link.recv(1)
+                link.sendall(b"".join((len(it) << 2).to_bytes(4, "little") + it for it in (*messages, ping)))
+                stream = link.makefile("rb")
+                while header := stream.read(4):
+                    if stream.read(int.from_bytes(header, "little") >> 2) == ready:
+                        return True
+        return False
+
+    eventually(lambda: is_pinged_after("frontend", introduce) and is_pinged_after("dispatcher"))
+    assert not is_pinged_after("dispatcher", introduce)
 
 
 def test_a_node_that_speaks_another_version_is_turned_away(cluster):

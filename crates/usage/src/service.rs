@@ -134,8 +134,7 @@ async fn serve_link(stream: wire::Stream, store: Arc<Store>, intake: Intake, mir
         }
         batches.iter_mut().for_each(|batch| vet(batch, &catalog, needs_proof, (store.clock)()));
         drop(catalog);
-        batches.extend(store.watermark(&node, &batches));
-        sender.send(&intake.store(Shipment(batches)).await);
+        sender.send(&intake.store(store.with_watermark(&node, batches)).await);
     }
 }
 

@@ -552,9 +552,8 @@ async fn whichever_of_a_nodes_batches_the_bucket_loses_there_is_a_gap_until_they
 #[tokio::test]
 async fn minutes_are_overdue_while_every_node_is_silent_or_a_worker_that_has_had_leases_is() {
     let (cluster, mut worker, mut frontend) = (Cluster::new(), Worker::new(), Worker::new());
-    let send = async |name, Shipment(mut batches)| {
-        batches.extend(cluster.store.watermark(name, &batches));
-        cluster.send(&Shipment(batches)).await;
+    let send = async |name, Shipment(batches)| {
+        cluster.send(&cluster.store.with_watermark(name, batches)).await;
     };
     let overdue = async |lease_age| {
         let lease_ages =
@@ -572,6 +571,11 @@ async fn minutes_are_overdue_while_every_node_is_silent_or_a_worker_that_has_had
 
     send("frontend", frontend.report(10, true)).await;
     assert_eq!(overdue(HOUR).await, []);
+    assert_eq!(overdue(5 * 60).await, [(1, 6)]);
+
+    // No node can say for another that its counts have arrived.
+    let Shipment(mut forged) = cluster.store.with_watermark("worker", Worker::new().report(10, true).0);
+    send("frontend", Shipment(Vec::from_iter(forged.pop()))).await;
     assert_eq!(overdue(5 * 60).await, [(1, 6)]);
 
     send("worker", worker.report(10, true)).await;
@@ -593,9 +597,8 @@ async fn a_worker_that_has_never_been_heard_is_overdue() {
             .await;
     }
     cluster.set_time(START + 10 * 60 + 30);
-    let Shipment(mut batches) = Worker::new().report(10, true);
-    batches.extend(cluster.store.watermark("frontend", &batches));
-    cluster.send(&Shipment(batches)).await;
+    let Shipment(batches) = Worker::new().report(10, true);
+    cluster.send(&cluster.store.with_watermark("frontend", batches)).await;
 
     let overdue = cluster.store.overdue(&reporters).await.unwrap();
 

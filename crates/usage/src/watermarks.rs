@@ -27,11 +27,14 @@ pub struct Reporters {
 }
 
 impl Store {
-    /// The batch to store with a node's shipment.
-    pub fn watermark(&self, node: &str, shipment: &[Batch]) -> Option<Batch> {
-        let rows = shipment.iter().flat_map(|batch| &batch.rows).map(|(row, _)| row);
-        let serial = rows.filter(|row| is_nodes_debit(row)).map(|row| row.time / 60).max()?;
-        Some(self.watermark_at(node, serial))
+    /// A node's shipment as it is stored. Any watermark that the node sent itself is left out, since it could be another's.
+    pub fn with_watermark(&self, node: &str, mut batches: Vec<Batch>) -> Shipment {
+        let is_watermark = |id: BatchId| id.source >> 32 == self.source_of(node) >> 32;
+        batches.retain(|batch| !(batch.shard == Shard::BOOKS && is_watermark(batch.id)));
+        let rows = batches.iter().flat_map(|batch| &batch.rows).map(|(row, _)| row);
+        let serial = rows.filter(|row| is_nodes_debit(row)).map(|row| row.time / 60).max();
+        batches.extend(serial.map(|serial| self.watermark_at(node, serial)));
+        Shipment(batches)
     }
 
     /// For a control node that started at `since`. A worker that has never been heard is overdue from then, once it has a lease.

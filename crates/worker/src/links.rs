@@ -110,6 +110,7 @@ async fn follow<B: Backend>(
 
 /// Runs that have begun go on if the link breaks: killing a checkout half way helps nobody.
 async fn serve_caller<B: Backend>(worker: Rc<Worker<B>>, stream: Stream) {
+    let is_frontend = stream.peer().role == Role::Frontend;
     let (sender, mut receiver) = wire::link::<Reply, WorkerRequest>(stream, CALLER_LINK);
     let tasks = &worker.tasks;
     let outlets = Rc::new(RefCell::new(FxHashMap::<Ticket, Rc<Outlet>>::default()));
@@ -153,7 +154,8 @@ async fn serve_caller<B: Backend>(worker: Rc<Worker<B>>, stream: Stream) {
     let mut following = FollowingPayloads::default();
     while let Ok((request, payload)) = receiver.recv_with_payload().await {
         match request {
-            WorkerRequest::Introduce(address) => worker.backend.add_frontend(address),
+            WorkerRequest::Introduce(address) if is_frontend => worker.backend.add_frontend(address),
+            WorkerRequest::Introduce(_) => break,
             WorkerRequest::Ping => sender.send(&Reply::Ready),
             WorkerRequest::Run(mut run) => {
                 let bytes = payload.len();
