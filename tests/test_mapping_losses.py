@@ -1,9 +1,10 @@
 """A mapping drops only what surely does not match its latest filters, and its own doings cost no message its run."""
 
 import json
+import socket
 import threading
 import time
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 from functools import partial
 
@@ -12,7 +13,7 @@ import test_mappings
 from confluent_kafka import KafkaException, TopicPartition
 from confluent_kafka.admin import NewPartitions, NewTopic
 from harness import eventually, refused, zip_of
-from harness.brokers import BROKERS, NETWORK, PLAIN, Topic
+from harness.brokers import BROKERS, NETWORK, PLAIN, RELAY_PORT, RELAYED_PORT, Topic
 from harness.events import runs
 from harness.relay import relay
 from harness.triggers import DispatcherFaults, tenant_of_each_dispatcher, triggers
@@ -21,6 +22,10 @@ from test_mappings import connect, last_result, numbers, set_up
 pytestmark = pytest.mark.xdist_group("mapping-losses")
 
 brokers, cluster, tenant = test_mappings.brokers, test_mappings.cluster, test_mappings.tenant
+
+COMPACTION = {"cleanup.policy": "compact", "segment.ms": "1", "min.cleanable.dirty.ratio": "0"}
+# The keys of Kafka's calls.
+FETCH, METADATA, API_VERSIONS = 1, 3, 18
 
 
 def filters(pattern, field="body"):
@@ -146,25 +151,26 @@ def test_latest_reads_all_of_a_topic_that_was_made_anew_while_nothing_polled(ten
     assert sorted(eventually(lambda: {1, 2} <= set(it := numbers(tenant)) and it)) == [0, 1, 2]
 
 
+def has_gap(topic):
+    """Whether compaction has removed its second record."""
+    with replace(topic, group="onlooker").consumer() as consumer:
+        consumer.assign([TopicPartition(topic.name, 0, 1)])
+        return (record := consumer.poll(10)) is not None and record.offset() == 2
+
+
 def test_latest_needs_no_timestamps_when_the_record_before_its_end_has_gone(tenant, brokers):
     """Both topics have a gap there, as after compaction."""
     topic, kept, uuids = brokers.topic(partitions=1), brokers.topic(partitions=1), []
-    compaction = {"cleanup.policy": "compact", "segment.ms": "1", "min.cleanable.dirty.ratio": "0"}
 
     def send(topic, n, key, seconds_ahead=-600):
         topic.send([{"n": n}], key=key, timestamp=int((time.time() + seconds_ahead) * 1000))
 
-    def has_gap(topic):
-        with replace(topic, group="onlooker").consumer() as consumer:
-            consumer.assign([TopicPartition(topic.name, 0, 1)])
-            return (record := consumer.poll(10)) is not None and record.offset() == 2
-
     for it in topic, kept:
-        make_anew(it, config=compaction)
+        make_anew(it, config=COMPACTION)
         send(it, -1, "a", 1800)
         send(it, -2, "b", 1801)
         uuids.append(connect(tenant, it.source, StartingPosition="LATEST", Enabled=False))
-    make_anew(topic, config=compaction)
+    make_anew(topic, config=COMPACTION)
     for n, key in enumerate("abbc"):
         send(topic, n, key)
     for n, key in enumerate("bc", 4):
@@ -175,6 +181,110 @@ def test_latest_needs_no_timestamps_when_the_record_before_its_end_has_gone(tena
         tenant.client.update_event_source_mapping(UUID=uuid, Enabled=True)
 
     assert sorted(eventually(lambda: {3, 5} <= set(it := numbers(tenant)) and it)) == [0, 2, 3, 4, 5]
+
+
+@contextmanager
+def kafka_proxy(brokers, before_fetch, has_ids):
+    """Gives its address. Without IDs, it offers Metadata only up to version 9, as brokers do before Kafka 2.8."""
+
+    def receive(link):
+        length = link.recv(4, socket.MSG_WAITALL)
+        if not length:
+            raise ConnectionError
+        return length + link.recv(int.from_bytes(length), socket.MSG_WAITALL)
+
+    def converse(near):
+        with suppress(OSError), near, socket.create_connection((BROKERS, RELAYED_PORT)) as far:
+            while request := receive(near):
+                if (key := int.from_bytes(request[4:6])) == FETCH:
+                    before_fetch()
+                far.sendall(request)
+                answer = bytearray(receive(far))
+                for entry in range(14, len(answer), 6) if key == API_VERSIONS and not has_ids else []:
+                    if int.from_bytes(answer[entry : entry + 2]) == METADATA:
+                        answer[entry + 5] = 9
+                near.sendall(answer)
+
+    def accept(listener):
+        with suppress(OSError):
+            while True:
+                threading.Thread(target=converse, args=[listener.accept()[0]], daemon=True).start()
+
+    with brokers.listening(RELAY_PORT) as listener:
+        threading.Thread(target=accept, args=[listener], daemon=True).start()
+        try:
+            yield f"{BROKERS}:{RELAY_PORT}"
+        finally:
+            listener.shutdown(socket.SHUT_RDWR)
+
+
+@pytest.mark.parametrize(("has_ids", "fetch_is"), [(True, "lost"), (True, "late"), (False, "lost")])
+def test_a_topic_that_is_made_anew_is_noticed_though_all_of_the_old_ones_records_had_expired(
+    tenant, brokers, has_ids, fetch_is
+):
+    topic, is_armed, is_held, is_made = brokers.topic(partitions=1), *(threading.Event() for _ in range(3))
+    topic.send([{"n": -1}, {"n": -2}])
+    admin, end = topic.admin(), TopicPartition(topic.name, 0, 2)
+    admin.delete_records([end])[end].result()
+
+    def before_fetch():
+        if is_armed.is_set() and not is_made.is_set():
+            is_held.set()
+            # A broker may itself hold a fetch for 2 s, and a lane allows a second more.
+            time.sleep(3.2 * (fetch_is == "late"))
+            is_made.wait()
+            if fetch_is == "lost":
+                raise ConnectionError
+
+    with kafka_proxy(brokers, before_fetch, has_ids) as address:
+        uuid = connect(tenant, topic.at(address))
+        eventually(topic.is_drained)
+        is_armed.set()
+        eventually(is_held.is_set)
+        make_anew(topic)
+        topic.send([{"n": n} for n in range(4)])
+        is_made.set()
+
+        eventually(lambda: set(numbers(tenant)) == {0, 1, 2, 3})
+        tenant.client.delete_event_source_mapping(UUID=uuid)
+
+
+class Skipped(Exception):
+    pass
+
+
+@pytest.mark.parametrize(
+    "why",
+    [
+        "compacted",
+        pytest.param(
+            "too_slow",
+            marks=pytest.mark.xfail(
+                strict=True, raises=Skipped, reason="journal/bugs/latest_skips_start_of_recreated_topic.md"
+            ),
+        ),
+    ],
+)
+def test_latest_skips_nothing_with_neither_an_id_nor_a_record_to_compare(tenant, brokers, why):
+    topic, may_fetch = brokers.topic(partitions=1), threading.Event()
+    topic.send([{"n": -1}, {"n": -2}])
+    if why == "compacted":
+        may_fetch.set()
+    with kafka_proxy(brokers, may_fetch.wait, has_ids=False) as address:
+        uuid = connect(tenant, topic.at(address), StartingPosition="LATEST", Enabled=False)
+        may_fetch.set()
+        make_anew(topic, config=COMPACTION if why == "compacted" else {})
+        for n, key in enumerate("abbc"):
+            # A segment is closed once a record is a millisecond later than its first.
+            topic.send([{"n": n}], key=key, timestamp=int((time.time() - 600 + n) * 1000))
+        eventually(lambda: why != "compacted" or has_gap(topic))
+
+        tenant.client.update_event_source_mapping(UUID=uuid, Enabled=True)
+
+        eventually(lambda: numbers(tenant) or "topic IDs" in last_result(tenant, uuid))
+        tenant.client.delete_event_source_mapping(UUID=uuid)
+    if numbers(tenant)[:1] not in ([], [0]):
+        raise Skipped
 
 
 def test_at_timestamp_runs_no_earlier_record_from_behind_an_open_transaction(tenant, brokers):

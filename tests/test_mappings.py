@@ -539,7 +539,7 @@ def test_each_record_runs_once_and_in_order_though_answers_to_every_call_are_spo
         eventually(topic.is_drained)
 
         eventually(lambda: numbers(tenant) == list(range(50)))
-        assert len(calls) == 6
+        assert len(calls) == 7
         tenant.client.delete_event_source_mapping(UUID=uuid)
 
 

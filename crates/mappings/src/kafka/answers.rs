@@ -27,12 +27,16 @@ pub struct Position {
     pub(super) last_read: Option<Fingerprint>,
     /// Stands in for that, if a truncation takes it away.
     pub(super) first_read: Option<Fingerprint>,
+    /// Says the same where that record has gone.
+    pub(super) topic_id: Option<Uuid>,
 }
 
 impl Position {
     pub(super) fn metadata(&self) -> String {
         let read = [self.last_read, self.first_read].into_iter().flatten();
-        read.fold(COMMIT_MARK.into(), |text, it| format!("{text} {}:{}", it.offset, it.checksum))
+        let words = read.map(|it| format!("{}:{}", it.offset, it.checksum));
+        let words = words.chain(self.topic_id.map(|id| id.to_string()));
+        words.fold(COMMIT_MARK.into(), |text, word| format!("{text} {word}"))
     }
 }
 
@@ -117,10 +121,11 @@ pub fn committed(answer: &mut Reader) -> Result<BTreeMap<i32, Commit>> {
         });
         let last_read = read.next();
         let first_read = read.next().or(last_read);
+        let topic_id = ours.and_then(|it| it.split_whitespace().last()?.parse().ok());
         Ok((
             index,
             Commit {
-                position: Position { offset, leader_epoch, last_read, first_read },
+                position: Position { offset, leader_epoch, last_read, first_read, topic_id },
                 is_ours: ours.is_some(),
             },
         ))

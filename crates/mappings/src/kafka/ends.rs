@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
 use model::{KafkaTopic, PartitionEnd, StartingPosition, TopicEnds};
 use tokio::time::{Instant, timeout_at};
@@ -13,6 +13,9 @@ use super::connection::{Connection, EARLIEST, LATEST, Partition};
 use super::fingerprint::Fingerprint;
 use crate::poller::Poller;
 use crate::tuning::{KAFKA_FINGERPRINTS_AT_ONCE, KAFKA_FINGERPRINTS_TIMEOUT};
+
+const UNDECIDED: &str = "compaction has removed the record before LATEST, and brokers without topic IDs can't tell whether the topic \
+                         was made anew; make the mapping again with AT_TIMESTAMP or TRIM_HORIZON";
 
 /// A topic that does not exist yet has none.
 pub async fn find(poller: Rc<Poller>, spec: KafkaTopic) -> Result<TopicEnds> {
@@ -60,7 +63,16 @@ pub async fn start(
         (None, None, StartingPosition::Latest(unix_ms)) => unix_ms as i64,
         _ => return Ok(end.offset),
     };
-    Ok(leader.offsets_at(&[partition], from).await?.first().map_or(end.offset, |it| it.1.min(end.offset)))
+    let start =
+        leader.offsets_at(&[partition], from).await?.first().map_or(end.offset, |it| it.1.min(end.offset));
+    if from != EARLIEST && found.is_none() {
+        ensure!(start <= oldest(leader, partition).await?, UNDECIDED);
+    }
+    Ok(start)
+}
+
+pub async fn oldest(leader: &mut Connection, partition: Partition<'_>) -> Result<i64> {
+    Ok(leader.offsets_at(&[partition], EARLIEST).await?.first().context("the partition has no start")?.1)
 }
 
 /// Whether the partition's end is now before that offset.

@@ -4,15 +4,16 @@ use std::ops::ControlFlow;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use event_source::Delivery;
 use model::{Answer, InvokeError};
 use serde::Deserialize;
 use serde_json::json;
+use uuid::Uuid;
 
 use super::answers::{Fetched, Position, Throttled};
 use super::codec::Refusal;
-use super::connection::{Connection, EARLIEST, NONE, Partition};
+use super::connection::{Connection, NONE, Partition};
 use super::event::RecordFormat;
 use super::fingerprint::Fingerprint;
 use super::records::{self, Record};
@@ -48,6 +49,12 @@ struct Lane {
     throttled_until: Instant,
     last_read: Option<Fingerprint>,
     first_read: Option<Fingerprint>,
+    /// Of the topic that `next` is an offset in.
+    topic_id: Option<Uuid>,
+    /// Whether the present connection has been asked for it.
+    has_asked_id: bool,
+    /// The last fetch was so late that a new topic may have answered it.
+    was_late: bool,
     /// When the present connection last showed that the partition is the log which that is from.
     verified_at: Option<Instant>,
     /// Once it has had nothing left to run, no lost dispatcher can be running any of its records.
@@ -76,6 +83,9 @@ pub async fn run(topic: Rc<Topic>, partition: i32, committed: Option<Position>) 
         throttled_until: Instant::now(),
         last_read: committed.and_then(|it| it.last_read),
         first_read: committed.and_then(|it| it.first_read),
+        topic_id: committed.and_then(|it| it.topic_id),
+        has_asked_id: false,
+        was_late: false,
         verified_at: None,
         has_been_idle: false,
     };
@@ -205,10 +215,14 @@ impl Lane {
         let topic = self.topic.clone();
         let offset = match self.next {
             Some(next) => self.validate(leader, partition, next).await?,
-            None => match topic.spec.end_at_creation(self.partition) {
-                Some(end) => ends::start(leader, partition, &topic.spec, end).await?,
-                None => oldest(leader, partition).await?,
-            },
+            None => {
+                // Before the offset, so that an old topic's offset never gets a new one's ID.
+                self.topic_id = leader.topic_id(partition.topic).await?;
+                match topic.spec.end_at_creation(self.partition) {
+                    Some(end) => ends::start(leader, partition, &topic.spec, end).await?,
+                    None => ends::oldest(leader, partition).await?,
+                }
+            }
         };
         (self.next, self.leader_epoch) = (Some(offset), partition.leader_epoch);
         if !self.is_same_log(leader, partition, offset).await? {
@@ -238,35 +252,75 @@ impl Lane {
         if fetched.as_ref().is_err_and(|error| error.downcast_ref() == Some(&Refusal::OFFSET_OUT_OF_RANGE)) {
             return self.start_over(leader, partition, offset).await;
         }
-        self.verified_at = Some(Instant::now());
+        let checked_at = self.verified_at.replace(Instant::now());
+        self.was_late = checked_at.is_some_and(|at| at.elapsed() > wait + KAFKA_VERIFY_AFTER);
         fetched
     }
 
-    /// Reads the last record again, if the lane may have missed a replacement of the log.
+    /// Checks, if the lane may have missed a replacement of the log.
     async fn is_same_log(
         &mut self,
         leader: &mut Connection,
         partition: Partition<'_>,
         next: i64,
     ) -> Result<bool> {
+        if self.was_late && self.is_other_topic(leader.topic_id(partition.topic).await?) {
+            return Ok(false);
+        }
+        self.was_late = false;
         self.verified_at.take_if(|at| at.elapsed() > KAFKA_VERIFY_AFTER);
-        if self.verified_at.is_none() && next > 0 {
-            let found =
-                Fingerprint::at(leader, partition, self.last_read.map_or(next - 1, |it| it.offset)).await?;
-            let is_replaced = match (found, self.last_read) {
-                (Some(found), _) => *self.last_read.get_or_insert(found) != found,
-                (None, Some(read)) => {
-                    ends::is_before(leader, partition, read.offset.saturating_add(1)).await?
-                }
-                (None, None) => false,
-            };
-            self.first_read = self.first_read.or(self.last_read);
-            if is_replaced {
-                return Ok(false);
-            }
+        if self.verified_at.is_none() && self.is_replaced(leader, partition, next).await? {
+            return Ok(false);
         }
         self.verified_at = Some(Instant::now());
         Ok(true)
+    }
+
+    /// Reads the last record again. Where there is none to compare, the topic's ID decides. A copy of the topic on other brokers has the
+    /// same record and another ID, and is read on.
+    async fn is_replaced(
+        &mut self,
+        leader: &mut Connection,
+        partition: Partition<'_>,
+        next: i64,
+    ) -> Result<bool> {
+        let found = match next > 0 {
+            true => {
+                Fingerprint::at(leader, partition, self.last_read.map_or(next - 1, |it| it.offset)).await?
+            }
+            false => None,
+        };
+        let has_same_record = found.zip(self.last_read).map(|(found, read)| found == read);
+        let is_shorter = match (found, self.last_read) {
+            (None, Some(read)) if next > 0 => {
+                ends::is_before(leader, partition, read.offset.saturating_add(1)).await?
+            }
+            _ => false,
+        };
+        if has_same_record == Some(false) || is_shorter {
+            return Ok(true);
+        }
+        if has_same_record.is_none() || !self.has_asked_id {
+            let id = leader.topic_id(partition.topic).await?;
+            if self.is_other_topic(id) && has_same_record.is_none() && next > 0 {
+                return Ok(true);
+            }
+            (self.topic_id, self.has_asked_id) = (id.or(self.topic_id), true);
+        }
+        self.last_read = self.last_read.or(found);
+        // With no ID, a record that appears where all had expired shows a new topic.
+        if self.last_read.is_none()
+            && self.topic_id.is_none()
+            && (1..=ends::oldest(leader, partition).await?).contains(&next)
+        {
+            self.last_read = Some(Fingerprint { offset: next - 1, checksum: Fingerprint::OF_NOTHING });
+        }
+        self.first_read = self.first_read.or(self.last_read);
+        Ok(false)
+    }
+
+    fn is_other_topic(&self, id: Option<Uuid>) -> bool {
+        id.zip(self.topic_id).is_some_and(|(found, known)| found != known)
     }
 
     /// Always fails, so that the tenant is told.
@@ -278,8 +332,8 @@ impl Lane {
     ) -> Result<()> {
         let cause = format!("{} no longer has offset {offset} as it was", self.name);
         ensure!(self.pending.is_empty(), cause);
-        let oldest = oldest(leader, partition).await?;
-        (self.next, self.last_read, self.first_read) = (Some(oldest), None, None);
+        let (id, oldest) = (leader.topic_id(partition.topic).await?, ends::oldest(leader, partition).await?);
+        (self.next, self.last_read, self.first_read, self.topic_id) = (Some(oldest), None, None, id);
         bail!("{cause}, so it is read from {oldest}")
     }
 
@@ -294,7 +348,7 @@ impl Lane {
             },
         };
         let connection = cluster.connect(&leader.address).await.inspect_err(|_| cluster.prefer_another())?;
-        self.verified_at = None;
+        (self.verified_at, self.has_asked_id) = (None, false);
         Ok((connection, leader.epoch))
     }
 
@@ -364,6 +418,7 @@ impl Lane {
                 leader_epoch: self.leader_epoch,
                 last_read: self.last_read,
                 first_read: self.first_read,
+                topic_id: self.topic_id,
             })
         });
         // A record that failed may since have been filtered out, have expired, or have run elsewhere.
@@ -373,10 +428,6 @@ impl Lane {
             self.topic.poller.status.succeeded(Part::Run(self.partition));
         }
     }
-}
-
-async fn oldest(leader: &mut Connection, partition: Partition<'_>) -> Result<i64> {
-    Ok(leader.offsets_at(&[partition], EARLIEST).await?.first().context("the partition has no start")?.1)
 }
 
 /// The first of a lane's records, while they run.

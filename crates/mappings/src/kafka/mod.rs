@@ -177,6 +177,7 @@ impl Topic {
                     leader_epoch: NONE,
                     last_read: None,
                     first_read: None,
+                    topic_id: None,
                 })
             };
             let committed = offsets.get(&index).map(|it| it.position);
