@@ -190,7 +190,9 @@ class WaitedForNeighbour(Exception):
     pass
 
 
-@pytest.mark.xfail(raises=WaitedForNeighbour, strict=True, reason="a known issue")
+@pytest.mark.xfail(
+    raises=WaitedForNeighbour, strict=True, reason="journal/bugs/takeover_waits_for_neighbours_backlog.md"
+)
 def test_after_a_stop_of_all_dispatchers_an_event_does_not_wait_for_a_neighbours_backlog_to_be_read(
     own_cluster,
 ):

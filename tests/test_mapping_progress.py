@@ -4,6 +4,7 @@ import json
 import subprocess
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import test_mappings
@@ -12,6 +13,7 @@ from confluent_kafka.admin import NewPartitions
 from harness import at_once, eventually, run, zip_of
 from harness.brokers import PLAIN
 from harness.events import runs
+from harness.links import dial
 from harness.relay import relay
 from harness.triggers import DispatcherFaults, tenant_of_each_dispatcher, triggers
 from test_mappings import connect, last_result, numbers, set_up, until_problem
@@ -152,7 +154,8 @@ def test_a_functions_later_invokes_are_not_taken_for_a_killed_dispatchers_runs(c
     at_once(5, act)
 
 
-def test_a_batch_does_not_overlap_its_repeat_when_its_dispatcher_is_killed(cluster, brokers):
+@pytest.mark.parametrize("change", [None, "reservation", "move"])
+def test_a_batch_does_not_overlap_its_repeat_when_its_dispatcher_is_killed(cluster, brokers, change):
     tenant, topic = set_up(tenant_of_each_dispatcher(cluster)[0]), brokers.topic(partitions=1)
     faults = DispatcherFaults(cluster)
     faults.until_working()
@@ -160,10 +163,40 @@ def test_a_batch_does_not_overlap_its_repeat_when_its_dispatcher_is_killed(clust
     connect(tenant, topic.source, BatchSize=1)
     eventually(lambda: numbers(tenant))
 
-    with faults.killed():
-        eventually(lambda: set(numbers(tenant)) == {0, 1, 2})
+    with ThreadPoolExecutor() as pool:
+        if change == "reservation":
+            tenant.client.put_function_concurrency(FunctionName="mail", ReservedConcurrentExecutions=10)
+        if change == "move":
+            target = 1 - partition_of(tenant)
+            # It returns only when the run has ended.
+            pool.submit(cluster.cli, "partition", "take", target, "--tenant", tenant.name)
+            eventually(lambda: partition_of(tenant) == target)
+        with faults.killed():
+            eventually(lambda: set(numbers(tenant)) == {0, 1, 2})
 
     assert peak(runs(tenant)) == 1
+
+
+def partition_of(tenant):
+    listed = json.loads(tenant.cluster.cli("tenant", "list", "--json").stdout)
+    return next(it["partition"] for it in listed if it["name"] == tenant.name)
+
+
+def test_nor_when_only_the_link_to_its_worker_breaks(cluster, tenant, brokers):
+    topic = brokers.topic(partitions=1)
+    topic.send([{"n": 0}, {"n": 1, "sleep": 4}, {"n": 2}])
+    connect(tenant, topic.source, BatchSize=1)
+    eventually(lambda: numbers(tenant))
+
+    for index in range(len(cluster.nodes("worker"))):
+        with dial(cluster, "worker", index=index) as link:
+            host, port = link.getpeername()
+        run("ss", "-tK", "dst", f"{host}:{port}")
+
+    eventually(lambda: 2 in numbers(tenant))
+    assert peak(runs(tenant)) == 1
+    if numbers(tenant).count(1) == 1:
+        pytest.skip("the machine is too slow to break the link while the run lasts")
 
 
 def test_a_paused_dispatcher_does_not_run_a_batch_beside_its_repeat(brokers, own_cluster):

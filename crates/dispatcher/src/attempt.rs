@@ -1,12 +1,12 @@
 //! One try at running one event, and what follows from it.
 
 use std::cell::Cell;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use event_log::{BacklogLimits, Failure, Progress, Record, Slot, Written};
-use event_source::{Delivery, Run, deliver, extending};
+use event_source::{Delivery, Run, deliver};
 use model::{
-    Answer, AuthContext, Cause, Ending, Event, EventPolicy, EventTerms, FunctionId, Invocation, InvokeError,
+    Answer, AuthContext, Cause, Event, EventPolicy, EventTerms, FunctionId, Invocation, InvokeError,
     PartitionId, ProtocolVersion, Qualifier, Target,
 };
 use tokio::time::{sleep, timeout};
@@ -30,8 +30,6 @@ const STORE_RETRY: Duration = Duration::from_secs(1);
 const UNCONFIRMED_POLL: Duration = Duration::from_millis(250);
 /// A dead letter that took over twice its weight would look like garbage, and be compacted for ever.
 const ERROR_BYTES: usize = 512;
-const LOST_RUN_POLL: Duration = Duration::from_secs(1);
-const OLD_RUNS_FROM: ProtocolVersion = ProtocolVersion(11);
 const DESTINATION_RIGHTS_FROM: ProtocolVersion = ProtocolVersion(11);
 
 pub async fn attempt(processor: &ShardProcessor, slot: Slot) -> End {
@@ -96,32 +94,6 @@ struct LoggedEvent<'a> {
     extended: Option<Duration>,
 }
 
-impl LoggedEvent<'_> {
-    /// A run goes on when its link is lost. The owner knows a function's runs but not whose they are, so this waits for all that
-    /// have begun, or until ours must have ended.
-    async fn outwait_run(&mut self) {
-        let Attempt { processor, slot, event, .. } = self.attempt;
-        let (partition, now) = (self.terms.partition, Instant::now());
-        let Services { invoker, mirror, .. } = &*processor.services;
-        // A refusal, as of a suspended tenant, says nothing of the run. Without its function, the event can't start again.
-        let until_none = async {
-            while invoker.runs_before(partition, &event.target, now).await != Ok(0)
-                && policy::function_named(&mirror.catalog(), &event.target).is_some()
-            {
-                sleep(LOST_RUN_POLL).await;
-            }
-        };
-        let noted = processor.ledger.borrow().event(*slot).map_or(0, |it| it.progress.not_before_unix_ms);
-        let left = match self.extended {
-            Some(_) => Duration::from_millis(noted.saturating_sub(processor.now_ms())),
-            None => self.terms.timeout,
-        };
-        if wire::cluster_version() >= OLD_RUNS_FROM {
-            _ = extending(self, left + 2 * STORE_RETRY, timeout(left, until_none)).await;
-        }
-    }
-}
-
 impl Delivery for LoggedEvent<'_> {
     type Outcome = End;
 
@@ -134,10 +106,13 @@ impl Delivery for LoggedEvent<'_> {
         self.attempt.note(|progress| progress.not_before_unix_ms = self.attempt.time_in(time));
     }
 
-    async fn settle(mut self, answer: Answer) -> End {
-        if answer.outcome.ending == Ending::PlatformError {
-            self.outwait_run().await;
-        }
+    fn time_left(&self, timeout: Duration) -> Duration {
+        let Attempt { processor, slot, .. } = self.attempt;
+        let noted = processor.ledger.borrow().event(*slot).map_or(0, |it| it.progress.not_before_unix_ms);
+        self.extended.map_or(timeout, |_| Duration::from_millis(noted.saturating_sub(processor.now_ms())))
+    }
+
+    async fn settle(self, answer: Answer) -> End {
         let Self { attempt, terms, pass, .. } = self;
         let later = timeout(OWNER_TIMEOUT, attempt.terms_after(&answer, terms.partition, pass)).await;
         // Without those the function is gone, the tenant suspended, or the partition down.
@@ -201,8 +176,16 @@ impl Attempt<'_> {
             payload: payload.clone(),
             ..Invocation::default()
         };
-        let run =
-            Run { partition, target, pass: &pass, invocation, timeout: terms.timeout, may_start: &|| true };
+        let is_gone = &|| policy::function_named(&self.processor.services.mirror.catalog(), target).is_none();
+        let run = Run {
+            partition,
+            target,
+            pass: &pass,
+            invocation,
+            timeout: terms.timeout,
+            may_start: &|| true,
+            is_gone,
+        };
         let delivery = LoggedEvent { attempt: self, terms, pass: &pass, extended: None };
         deliver(&self.processor.services.invoker, run, delivery).await
     }

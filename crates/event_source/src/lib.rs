@@ -7,15 +7,18 @@
 mod shared_runs;
 
 use std::pin::pin;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use invoker::Invoker;
-use model::{Answer, AuthContext, Invocation, InvokeError, PartitionId, Target};
+use model::{Answer, AuthContext, Ending, Invocation, InvokeError, PartitionId, ProtocolVersion, Target};
 pub use shared_runs::{RunPermit, SharedRuns, SourceKind, TenantRuns, shared_limit};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 /// Covers the wait for a lease, which is not part of an event's timeout.
 const TIMEOUT_MARGIN: Duration = Duration::from_secs(3);
+/// From this cluster version on, owners tell of a function's old runs.
+pub const OLD_RUNS_FROM: ProtocolVersion = ProtocolVersion(11);
+const LOST_RUN_POLL: Duration = Duration::from_secs(1);
 
 /// What a source has handed out for one run. If it is dropped, the source delivers the same events again.
 #[expect(async_fn_in_trait, reason = "a delivery stays on its invoker's thread")]
@@ -27,6 +30,11 @@ pub trait Delivery {
 
     /// Keeps the events from other dispatchers for this much longer. Only a run with a slow init outlasts that.
     async fn extend(&mut self, time: Duration);
+
+    /// The longest that a run can go on for, if its link is lost now. `timeout` is the function's.
+    fn time_left(&self, timeout: Duration) -> Duration {
+        timeout
+    }
 
     /// The handler has run, or may have. The source acknowledges what succeeded, and retries or dead-letters the rest.
     async fn settle(self, answer: Answer) -> Self::Outcome;
@@ -44,6 +52,8 @@ pub struct Run<'a> {
     pub timeout: Duration,
     /// Whether the events are still ours to run. See [`Invoker::invoke_event`].
     pub may_start: &'a dyn Fn() -> bool,
+    /// Whether the function has been deleted.
+    pub is_gone: &'a dyn Fn() -> bool,
 }
 
 pub async fn deliver<D: Delivery>(invoker: &Invoker, run: Run<'_>, mut delivery: D) -> D::Outcome {
@@ -56,8 +66,24 @@ pub async fn deliver<D: Delivery>(invoker: &Invoker, run: Run<'_>, mut delivery:
         run.may_start,
     );
     match extending(&mut delivery, run.timeout + TIMEOUT_MARGIN, answer).await {
-        Ok(answer) => delivery.settle(answer).await,
+        Ok(answer) => {
+            if answer.outcome.ending == Ending::PlatformError && wire::cluster_version() >= OLD_RUNS_FROM {
+                let left = delivery.time_left(run.timeout);
+                _ = extending(&mut delivery, left + TIMEOUT_MARGIN, timeout(left, outwait(invoker, &run)))
+                    .await;
+            }
+            delivery.settle(answer).await
+        }
         Err(error) => delivery.release(error).await,
+    }
+}
+
+/// A run goes on when its link is lost. The owner knows a function's runs but not whose they are, so this waits for all that have begun.
+async fn outwait(invoker: &Invoker, run: &Run<'_>) {
+    let now = Instant::now();
+    // A refusal, as of a suspended tenant, says nothing of the run. Without its function, nothing can start again.
+    while invoker.runs_before(run.partition, run.target, now).await != Ok(0) && !(run.is_gone)() {
+        sleep(LOST_RUN_POLL).await;
     }
 }
 
@@ -81,7 +107,7 @@ pub async fn extending<T>(delivery: &mut impl Delivery, time: Duration, work: im
 
 #[cfg(test)]
 mod tests {
-    use tokio::time::{Instant, sleep};
+    use tokio::time::Instant;
 
     use super::*;
 

@@ -245,7 +245,12 @@ impl Poller {
         let Some((partition, timeout)) = terms else { return delivery.release(InvokeError::NotFound).await };
         let invocation =
             Invocation { request_id, qualifier: target.qualifier.clone(), payload, ..Invocation::default() };
-        let run = Run { partition, target, pass: &AuthContext::default(), invocation, timeout, may_start };
+        let is_gone = &|| {
+            let catalog = self.links.mirror.catalog();
+            catalog.accounts.get(&target.tenant).is_none_or(|it| !it.functions.contains_key(&target.function))
+        };
+        let run =
+            Run { partition, target, pass: &AuthContext::default(), invocation, timeout, may_start, is_gone };
         deliver(&self.links.invoker, run, delivery).await
     }
 

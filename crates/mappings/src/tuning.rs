@@ -24,7 +24,6 @@ pub const MAX_SUSPENSION: Duration = Duration::from_secs(60);
 pub const TAKEOVER_TIME: Duration = Duration::from_secs(3);
 /// Longer than any run, with its init.
 pub const MAX_ORPHAN_AGE: Duration = Duration::from_secs(3600);
-pub const ORPHANS_COUNT_FROM: model::ProtocolVersion = model::ProtocolVersion(11);
 pub const ORPHAN_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// Of the lanes that a dispatcher is finishing, in one heartbeat.
 pub const MAX_ANNOUNCED_LANES: usize = 4096;

@@ -311,15 +311,23 @@ impl Owner {
         Ok(model::EventTerms::of(&found.terms.account, found.function, &acquire.target, found.version))
     }
 
-    /// How many of a function's runs were granted at least this long ago.
+    /// How many of a function's runs were granted at least this long ago, with or without a reservation. Those that it has left
+    /// behind in another partition all count.
     pub fn old_runs(&self, acquire: &Acquire, age: std::time::Duration, now: Time) -> Result<u32, Denial> {
-        let claim = self.resolve(acquire)?.claim;
-        if self.seats.runs_of(claim) == 0 {
-            return Ok(0);
+        let found = self.resolve(acquire)?;
+        let left_behind = found.terms.account.left_behind().filter(|_| found.terms.all_left_behind > 0);
+        let left_behind =
+            left_behind.and_then(|it| it.runs.get(&found.claim.function)).map_or(0, |runs| runs.all);
+        if self.seats.runs_of(found.claim) == 0 {
+            return Ok(left_behind);
         }
-        let seats = self.seats.runs_by_host(claim.pool()).flat_map(|(member, _)| self.seats.of(member));
-        let is_old = |seat: &&seats::Seat| matches!(seat.state, seats::State::Leased(run) if run.claim == claim && now - run.granted_at >= age);
-        Ok(seats.filter(is_old).count() as u32)
+        let count = |reserved| {
+            let claim = Claim { reserved, ..found.claim };
+            let seats = self.seats.runs_by_host(claim.pool()).flat_map(|(member, _)| self.seats.of(member));
+            let is_old = |seat: &&seats::Seat| matches!(seat.state, seats::State::Leased(run) if run.claim == claim && now - run.granted_at >= age);
+            seats.filter(is_old).count() as u32
+        };
+        Ok(count(false) + count(true) + left_behind)
     }
 
     pub fn announcement(&self) -> Response {
