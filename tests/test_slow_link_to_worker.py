@@ -2,6 +2,7 @@
 
 import json
 import re
+import time
 from functools import partial
 
 import pytest
@@ -106,3 +107,30 @@ def test_an_event_that_takes_far_longer_than_its_timeout_to_arrive_is_run(tenant
     tenant.invoke(event="x" * 1_000_000, InvocationType="Event")
 
     assert runs_within(tenant, 1, 3_000_000)
+
+
+class SentAgain(Exception):
+    pass
+
+
+@pytest.mark.xfail(
+    strict=True, raises=SentAgain, reason="journal/bugs/large_events_never_run_on_slow_link.md"
+)
+def test_an_event_that_is_throttled_when_its_payload_has_arrived_is_not_sent_again(tenant, one_dispatcher):
+    size, runs = 500_000, partial(tenant.cluster.metric, "worker", "lanternfish_worker_runs_total")
+    limit_link_to_worker(tenant.cluster, "2mbit")
+    tenant.invoke(event="x" * size, InvocationType="Event")
+    eventually(lambda: bytes_sent_to_worker() > size / 10)
+
+    tenant.client.put_function_concurrency(FunctionName="sample", ReservedConcurrentExecutions=0)
+    if bytes_sent_to_worker() > size:
+        pytest.skip("the machine is too slow to throttle the event while it travels")
+    eventually(lambda: bytes_sent_to_worker() > size)
+    # The worker keeps it for 3 s.
+    time.sleep(6)
+    if runs() > 1:
+        pytest.skip("it has run with its first lease")
+    tenant.client.delete_function_concurrency(FunctionName="sample")
+
+    if not runs_within(tenant, 1, 1.9 * size):
+        raise SentAgain

@@ -1,4 +1,4 @@
-# Partly open: a backup had no logs, and has no queued events
+# A backup had no logs
 
 **Found by:** It was on record in `docs/recovery.md`.
 
@@ -14,8 +14,7 @@ Appending the lines as a migration does would have given them new positions, and
 
 **Faults in that fix:** a backup [missed the loss of a log's end](backup_hides_lost_end_of_a_log.md), a [second restore left logs out](second_restore_leaves_logs_out.md), and restored logs could [be deleted by a paused node](paused_control_erases_restored_logs.md).
 
-**Events** are open, and nothing was built. A backup can't know which of its events ran afterwards, so its restore would run most of them again. That is allowed, and is no proof: dead letters and a paused function's backlog would not have run.
-`test_a_backup_has_the_queued_events` is expected to fail.
+**Events** have [a file of their own](backup_has_no_queued_events.md).
 
 **Two disks, and `trust-peer`.** No fix is possible with three copies. A write must be confirmed while one of three machines is down, so it then has two copies. If those two disks are lost before the third machine is back, nothing has it.
 `trust-peer` is the operator's way to go on from that third disk.

@@ -17,7 +17,8 @@ So an event declines up to four leases on workers that lack its payload. All 100
 
 **Test:** `test_events_that_each_take_a_second_to_arrive_are_run`. It has one worker, so declining a lease has no test.
 
-**Cost:** A congested link still carries some payloads more than once, as does a shard that moves to another dispatcher.
+**Cost:** A congested link still carries some payloads more than once, as does a shard that moves to another dispatcher. So does an event that gets no second lease within the 3 s for which the worker keeps its payload,
+which `test_an_event_that_is_throttled_when_its_payload_has_arrived_is_not_sent_again` is expected to show. Keeping payloads for longer would let a throttled backlog fill workers' memory.
 
 ## Small events
 

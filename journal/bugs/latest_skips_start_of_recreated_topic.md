@@ -15,9 +15,15 @@ is shorter.
 **After compaction** there may be no record to compare, and timestamps decided. A new topic then lost its first record, and a topic that had been kept ran one from before the mapping.
 So the topic's ID is stored too, and settles it.
 
-**Brokers before Kafka 2.8** have no IDs, and there timestamps still decide. With the record gone, such a broker answers alike for the old topic and for a new one with the same offsets, so no reader can tell them apart.
-Refusing `LATEST` there would break mappings that work, and reading from the oldest record would replay every compacted topic. No such broker has been run.
+**Brokers before Kafka 2.8** have no IDs. With the record gone, such a broker answers alike for the old topic and for a new one with the same offsets, so no reader can tell them apart. Timestamps decided, and could skip records.
+Now a partition in which they would skip any stops with an error, which says to make the mapping again with another starting position. The tests hide IDs with a proxy; no such broker has been run.
+
+**Still open** on those brokers, because stopping would break ordinary use:
+
+- They were too slow to give the record within 1.3 s of the creation, as a large topic's can be. Timestamps then decide.
+- A mapping that is already reading finds its last record compacted away. It reads on, since that is what every compacted topic does.
 
 **Test:** `test_latest_reads_all_of_a_topic_that_was_made_anew_while_nothing_polled` and `test_latest_needs_no_timestamps_when_the_record_before_its_end_has_gone` in `tests/test_mapping_losses.py`.
+`test_latest_skips_nothing_with_neither_an_id_nor_a_record_to_compare` has the error, and the slow brokers, which is expected to fail.
 
 **Cost:** One batch of each partition is fetched at the creation, and again at the first poll, each time with two calls for the ID.
