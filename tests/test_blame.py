@@ -36,6 +36,7 @@ def handler(event, context):
     if "forge_exit" in event:
         os.write(3, struct.pack("<II", 4, 0) + bytes(8))
         time.sleep(60)
+    exec(event.get("first", ""))
     if "hold" in event:
         open(file := "/tmp/" + event["hold"], "w").close()
         while os.path.exists(file) and "only_once" not in event:
@@ -319,9 +320,9 @@ def test_a_kill_that_reaches_the_runtime_before_init_is_not_the_functions_error(
     assert eventually(kill_both).error["errorType"] == UNKNOWN
 
 
-def killed_from_outside(tenant, number, **options):
+def killed_from_outside(tenant, number, first="", **options):
     with ThreadPoolExecutor() as pool, Hold() as hold:
-        answer = pool.submit(tenant.invoke, event=hold.event, **options)
+        answer = pool.submit(tenant.invoke, event=hold.event | {"first": first}, **options)
         os.kill(eventually(lambda: runtime_of(hold)), number)
         return answer.result().error["errorType"]
 
@@ -337,9 +338,9 @@ def test_a_kill_of_the_runtime_alone_by_another_program_is_not_the_functions_err
 @pytest.mark.xfail(strict=True, reason="journal/bugs/kill_by_another_program_is_blamed_on_function.md")
 def test_nor_is_it_once_the_function_has_killed_a_child(cluster):
     tenant = deploy(cluster.new_tenant(), Timeout=60)
-    assert tenant.invoke(event={"then": "os.kill(os.fork() or time.sleep(60), 9)"}).result == "x"
+    kills_a_child = "os.kill(os.fork() or time.sleep(60), 9), os.wait()"
 
-    assert killed_from_outside(tenant, SIGKILL) == UNKNOWN
+    assert killed_from_outside(tenant, SIGKILL, first=kills_a_child) == UNKNOWN
 
 
 OWN_KILLS = [

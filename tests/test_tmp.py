@@ -5,10 +5,11 @@ import json
 import os
 import re
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from signal import SIGCONT, SIGSTOP
 
 import pytest
-from harness import SAMPLE, Hold, eventually, zip_of
+from harness import SAMPLE, Hold, eventually, skip_unless, zip_of
 from harness.tenant import SANDBOX_KINDS
 
 HANDLER = """
@@ -118,3 +119,11 @@ def test_a_worker_without_root_keeps_tmp_and_memory_apart_too(own_cluster):
         evaluate = deploy(cluster.new_tenant(), kind)
         assert evaluate("fill(200), hold(90, 0.2)").result == ["written", "held"]
         assert evaluate("hold(160, 50)").error["errorType"] == "Runtime.OutOfMemory"
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/worker_taints_debians_kernel.md")
+def test_a_worker_leaves_debians_kernel_untainted(tenant):
+    skip_unless("Debian" in os.uname().version and os.geteuid() == 0, "it takes root, and Debian's kernel")
+    deploy(tenant, "ordinary")
+
+    assert Path("/proc/sys/kernel/tainted").read_text() == "0\n"

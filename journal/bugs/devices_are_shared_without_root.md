@@ -11,5 +11,19 @@ Open. It is what [giving each sandbox its own devices](device_locks_shared_betwe
 
 **Test:** `test_a_lock_on_a_device_reaches_no_other_tenant_on_a_worker_that_cannot_make_devices`, expected to fail.
 
-**Weighed, and not built:** On such a worker alone, init could answer `F_SETLK` on a device itself. A tenant that raced past it would harm nobody, since its victim's lock would never reach the kernel. But static programs' SQLite
-would then [fail under signals](signal_interrupts_static_programs.md), which is far more common than a lock on a device.
+## Init answers locks on devices
+
+We built this: every `F_SETLK` goes to init, which grants one on a device without asking the kernel, and lets the others through. It would be for such workers alone. The test above then passed. Three runs of each, in a clone on a busy machine:
+
+| | Now | With it |
+|---|---|---|
+| A commit of SQLite's | 53 to 85 µs | 1.9 to 2.8 ms |
+| `EINTR` in 10,000 locks that are made as a static program's, beside a timer of 1 ms | 0 | 146 to 155 |
+| Two processes of one sandbox lock the same byte of a device | The second is refused | Both have it |
+
+So it gave two wrong answers to functions with no neighbour, and was undone.
+
+## Refusing such workers
+
+This was weighed, and not built. The worker's systemd unit runs as root with every capability, so no cluster that is installed as the manual says has the bug. What is left is `lanternfish up` as an ordinary user, and a worker that an operator has confined.
+Refusing the first would end development without root. Refusing a second tenant there would end the lab and the tests too. Such a worker logs a warning if it is not root, and `lanternfish doctor` then fails its check.

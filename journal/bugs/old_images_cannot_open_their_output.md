@@ -26,6 +26,20 @@ The kernel would have to answer. We tried each of these outside the platform, in
 | A whole `/proc`, with each other entry covered | It works, with 49 more mounts and 0.8 ms for each sandbox. But it fails open: an entry that a module adds later shows the whole machine. And `/proc/stat` and its like are then empty instead of missing, so the library no longer supplies them |
 | A tmpfs at `/proc`, with a link to the real folder for each pid | 441 ms for 32,768 links, and every process that does not exist is listed |
 
-Passing every `open` to init would let [signals interrupt it](signal_interrupts_static_programs.md). A second library, for musl, might mend Alpine, and was not tried. It would not reach static programs.
+Passing every `open` to init would let [signals interrupt it](signal_interrupts_static_programs.md).
 
 `test_and_it_can_open_meminfo` is expected to fail.
+
+## A library for musl
+
+We built the library's part for `/proc` against musl 1.2.3, and ran it in an image on a real worker. musl ignores `/etc/ld.so.preload`, so only `LD_PRELOAD` can load it.
+
+| Program in that image | Without | With |
+|---|---|---|
+| Linked to musl | No `/proc/meminfo` | The function's 128 MB |
+| The same, started with an environment of its own | None | None |
+| Static | None | None |
+| Linked to glibc | The function's 128 MB | **It no longer starts:** "libc.so: cannot open shared object file" |
+
+It was not kept. Every child inherits the variable, whichever its C library, and a function's own `LD_PRELOAD` replaces it. It would also add musl to what a build needs.
+A library that names no C library might load in both, and was not tried. It would still miss the second and third rows.

@@ -21,7 +21,7 @@ def timers():
     return sum(not ctypes.CDLL(None).timer_create(0, None, ctypes.create_string_buffer(8)) for _ in range(2000))
 
 def pipe_buffers():
-    for count in range(200):
+    for count in range(500):
         try:
             fcntl.fcntl(os.pipe()[0], fcntl.F_SETPIPE_SZ, 1 << 20)
         except PermissionError:
@@ -151,6 +151,8 @@ def test_a_template_that_kills_its_clones_init_is_refused_or_causes_a_function_e
 @pytest.mark.parametrize("what", ["timers", "pipe_buffers"])
 def test_a_clone_leaves_its_sibling_some(cluster, what):
     skip_unless(os.geteuid() == 0, "without root they would be every sandbox's")
+    pages = int(Path("/proc/sys/fs/pipe-user-pages-soft").read_text())
+    skip_unless(what == "timers" or 0 < pages < 400 * 256, "one process can't reach this machine's limit")
     tenant = cluster.new_tenant()
     tenant.deploy_as("default", code=zip_of({"index.py": TAKES_ALL}), Timeout=60)
 
