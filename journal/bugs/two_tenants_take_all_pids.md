@@ -40,7 +40,7 @@ Older kernels have no such count, and a container may forbid it. So the guard tr
 **Cost:** Only there, and only under a `pid_max` of 32,768, one tenant gets about 1,200 Node sandboxes on a worker, or 480 of Java, where it had 2,500 and 1,200. Lending nothing would have left it 743 of Node.
 Having the guard lower the limit was not chosen: a limit below what a tenant holds fails all of its forks, at every brief stall of its worker.
 
-Several workers' parts still overlap, and [dividing them](#tenants-that-grow-in-the-same-moment-can-take-all-of-the-pids-that-tenants-share) leaves each too few. Nothing is lent under the `pid_max` that systemd sets.
+Several workers' parts still overlap, and [dividing them](#tenants-that-grow-in-the-same-moment-can-take-all-of-the-pids-that-tenants-share) leaves each too few. `what_two_workers_of_a_machine_have_lent_for_threads_is_safe_for_processes` is expected to fail. Nothing is lent under the `pid_max` that systemd sets.
 
 ## Source ports before Linux 6.3
 

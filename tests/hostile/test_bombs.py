@@ -5,6 +5,7 @@ import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from signal import SIGKILL
 
 import pytest
 from harness import eventually, run, scenes, skip_unless
@@ -144,21 +145,47 @@ def test_a_daemon_is_frozen_as_soon_as_its_invoke_is_answered(fresh):
         assert times.stat().st_size == size
 
 
+LINUX = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
+
+
+class CallsOutlastKill(Exception):
+    pass
+
+
+def was_killed(pid):
+    try:
+        status = Path(f"/proc/{pid}/status").read_text()
+    except OSError:
+        return True
+    pending = re.findall(r"^S..Pnd:\t(\w+)", status, re.M)
+    return "State:\tZ" in status or any(int(mask, 16) >> (SIGKILL - 1) & 1 for mask in pending)
+
+
+# No kernel between these two has been tried.
+@pytest.mark.xfail(
+    LINUX < (7, 3),
+    raises=CallsOutlastKill,
+    strict=LINUX <= (6, 1),
+    reason="journal/bugs/long_calls_outlast_the_freeze.md",
+)
 def test_a_sandbox_whose_system_calls_outlast_its_freeze_is_killed(fresh):
     function = fresh(MemorySize=512, Timeout=60)
     function.mark_sandbox()
     # On many cores the calls would be over before the freeze.
     os.sched_setaffinity(*function.pids(), {max(os.sched_getaffinity(0))})
 
-    name = Path(f"/proc/{function.pids()[0]}/cgroup").read_text().split("0::/")[1].strip()
+    runtime = function.pids()[0]
+    name = Path(f"/proc/{runtime}/cgroup").read_text().split("0::/")[1].strip()
     cgroup = next(it for root in ("unified", ".") if (it := Path("/sys/fs/cgroup", root, name)).exists())
-    seconds_used = []
+    seconds_used, before_kill = [], []
 
     def has_ended():
         """Notes its CPU time, once it has been told to freeze."""
         try:
             if (cgroup / "cgroup.freeze").read_text() == "1\n":
                 seconds_used.append(int((cgroup / "cpu.stat").read_text().split()[1]) / 1e6)
+                if not was_killed(runtime):
+                    before_kill.append(seconds_used[-1])
             return "populated 0" in (cgroup / "cgroup.events").read_text()
         except OSError:
             return True
@@ -166,10 +193,12 @@ def test_a_sandbox_whose_system_calls_outlast_its_freeze_is_killed(fresh):
     function.got("leave_long_reads", 120)
 
     eventually(has_ended)
-    # It is allowed half a second. The rest is for the worker's next look, and for dying.
-    assert max(seconds_used, default=0) - min(seconds_used, default=0) < 1.8
     function.until_marked_sandbox_is_gone()
     assert function.got("nothing")
+    # It is allowed half a second. The rest is for the worker's next look, and for dying.
+    assert max(before_kill, default=0) - min(before_kill, default=0) < 1.8
+    if (used := max(seconds_used, default=0) - min(seconds_used, default=0)) >= 1.8:
+        raise CallsOutlastKill(f"it used {used} s")
 
 
 @pytest.mark.parametrize("then, error", [("spin", "Sandbox.Timedout"), ("exit", "Runtime.ExitError")])

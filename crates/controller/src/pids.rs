@@ -332,3 +332,17 @@ fn unless_the_kernel_counts_numbers_a_limit_that_was_lent_for_threads_is_safe_fo
     }
     assert!(lent(1200, true) > 9 * 1200);
 }
+
+/// A known issue: journal/bugs/two_tenants_take_all_pids.md.
+#[test]
+#[should_panic = "too many"]
+fn what_two_workers_of_a_machine_have_lent_for_threads_is_safe_for_processes() {
+    let limits = PidLimits { are_numbers_counted: false, ..SMALLEST_USUAL };
+    let (workers, sandboxes, tasks) = (2, 1000, 9 * 1000);
+    let machine = PidSample { tasks: workers * tasks, processes: workers * 2 * sandboxes, sandboxes };
+    let limit = limits.limit(sandboxes, true, || Some((machine, tasks)));
+    let limit = limits.cap_among(workers, machine.tasks, limit, || tasks).map_or(limit, |cap| cap.min(limit));
+    let at_worst = 4 * sandboxes + MAX_NUMBERS_PER_TASK * (limit - 3 * sandboxes);
+
+    assert!(workers * at_worst < limits.numbers, "too many");
+}
