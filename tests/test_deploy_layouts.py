@@ -144,10 +144,11 @@ def test_typescript_keeps_its_names_and_its_folders_module_type(tenant, cli, fol
 
 def test_a_typescript_function_can_be_sent_as_text_and_choose_a_file_by_its_whole_name(tenant, cli, folder):
     handler = (
-        "function sha256() {}\nconst sent = () => { const twice = (n: number) => 2 * n; return twice(2) }\n"
+        "import './built.js'\nfunction sha256() {}\nconst sent = () => { const twice = (n: number) => 2 * n; return twice(2) }\n"
         "export const handler = async (event: any) => [(0, eval)(`(${sent})()`), require(`./words/${event.in ?? 'en'}.json`)]"
     )
-    deploy_typescript(tenant, folder, {"index.ts": handler, "words/en.json": ["hello"]})
+    built = "var __name = (it) => it; globalThis.kept = __name(() => 1)"
+    deploy_typescript(tenant, folder, {"index.ts": handler, "built.js": built, "words/en.json": ["hello"]})
 
     assert cli("invoke")["result"] == [4, ["hello"]]
 
@@ -315,6 +316,27 @@ def test_dependencies_that_would_be_read_wrongly_are_refused(tenant, cli, folder
             },
             [["b", "c", "a"], "prod"],
         ),
+        (
+            "import './env'; import './all'; import { result } from './seat'",
+            {
+                "all.ts": "export * from 'settings'; process.env.SEAT = 'A1'",
+                "seat.ts": "export const result = process.env.SEAT",
+            },
+            "A1",
+        ),
+        (
+            "import './env'; import './load'; import { seat } from './seat'; import 'settings'; export const result = seat",
+            {
+                "load.ts": "process.env.SEAT = await new Promise((done) => setTimeout(done, 1, 'A1'))",
+                "seat.ts": "export const seat = process.env.SEAT",
+            },
+            "A1",
+        ),
+        (
+            "import './env'; import 'settings'; import { again } from './own'; export const result = await again()",
+            {"own.ts": "export const n = 3, again = async () => (await import('./own')).n"},
+            3,
+        ),
         pytest.param(
             "import './a'; import './env'; import { db as result } from 'settings'",
             {"a.ts": "import './b'", "b.ts": "import './a'"},
@@ -333,6 +355,9 @@ def test_dependencies_that_would_be_read_wrongly_are_refused(tenant, cli, folder
         "cycle",
         "before_a_cycle",
         "before_a_cycle_through_the_handler",
+        "after_a_barrel",
+        "after_an_await",
+        "importing_itself",
         "after_a_cycle",
     ],
 )

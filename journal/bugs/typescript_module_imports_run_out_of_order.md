@@ -15,11 +15,18 @@
 | Turn each `import` of a package into `await import()` | It loses live bindings, and the error for a name that a package lacks |
 | Compile each file alone, with the others as externals | Built as a prototype, and run on six small projects. It mended the order after a cycle, and broke three that a bundle runs: a re-exported type gave a `SyntaxError`, a computed import found no file, and an `import()` of CommonJS lost its names |
 
-**Left:** From the first cycle on, modules stay in the handler's part, so the packages that come after it load before them. What is imported before the cycle, as settings usually are, runs in order.
-A project stays one bundle if it has a computed import, an `import()` beside a cycle, or one of CommonJS or of a module with `export * from` a package. Splitting those was built, and changed other things.
+**Left:** From the first cycle, top-level `await` or `export * from` a package on, modules stay in the handler's part, so the packages that come after it load before them. What is imported before that, as settings usually are, runs in order.
+A project stays one bundle if it has a computed import, an `import()` beside one of those or of the module itself, or one of CommonJS or of a module with `export * from` a package. Splitting those was built, and changed other things.
 A refusal would stop most projects with a cycle, which nearly always work: nothing shows whether a package depends on what a module did.
-In a split project, a module with such an `export *` runs just before its first importer.
+
+**Bugs of the split,** which a model found by comparing it with Node and 0.3.0, and which are fixed by ending it earlier:
+
+| Showed | Case |
+|---|---|
+| A module with `export * from` a package ran after those that follow it | `after_a_barrel` |
+| A module no longer waited for an earlier one's `await`, and lost its secret. Node does not wait either, but 0.3.0 did | `after_an_await` |
+| A module's `import()` of itself threw | `importing_itself` |
 
 **Test:** `test_deploy_layouts.py::test_typescript_modules_and_packages_run_in_the_order_of_their_imports`. The case `after_a_cycle` of `test_a_typescript_project_that_is_split_means_the_same` is expected to fail.
 
-**Cost:** A second run of esbuild, and up to two files to load for each module. Neither was timed.
+**Cost:** Two more runs of esbuild, and up to two files to load for each module. Neither was timed.

@@ -180,11 +180,26 @@ fn run_esbuild(
     checks::check(&text, &inputs, handler, &folder)?;
     inputs.iter().try_for_each(|input| check_input(input, &folder, stage))?;
 
-    if let Some(order) = Order::of(&text, &found).filter(|_| *is_module) {
-        order.split(&mut esbuild(), &bundle, &report)?;
+    if *is_module && Order::of(&text, &found, |_| false).is_some() {
+        // Only its errors tell which modules have an `await` at their top level.
+        let mut strict = esbuild();
+        strict.args([
+            "--supported:top-level-await=false",
+            "--log-level=error",
+            "--log-limit=0",
+            "--color=false",
+        ]);
+        strict.arg(source).arg(format!("--outfile={}", stage.with_file_name("strict.mjs").display()));
+        let errors = String::from_utf8_lossy(&strict.output()?.stderr).into_owned();
+        if let Some(order) = Order::of(&text, &found, |module| errors.contains(&format!("\n    {module}:"))) {
+            order.split(&mut esbuild(), &bundle, &report)?;
+        }
     }
-    // Where the sources have that text themselves, it can't be told from the helper's calls.
-    let has_name = |input| files::read(&folder.join(input)).is_ok_and(|it| it.contains("__name("));
+    // That text in a source can't be told from the helper's calls. If the source defines the name, esbuild changes it.
+    let has_call = |text: String| {
+        [" __name(", "\n__name("].iter().any(|call| text.contains(call)) && !text.contains("__name =")
+    };
+    let has_name = |input| files::read(&folder.join(input)).is_ok_and(has_call);
     let keeps_helper = inputs.iter().any(has_name);
     for path in order::parts_of(&bundle)?.into_iter().chain([bundle.with_added_extension("map"), bundle]) {
         if path.extension().is_some_and(|extension| extension == "map") {

@@ -55,9 +55,11 @@ pub struct Order<'a>(Vec<(&'a str, Vec<Step<'a>>)>);
 
 impl<'a> Order<'a> {
     /// `None` if the whole bundle has the right order, or if parts would change more than they mend: with a computed import,
-    /// or an `import()` beside a cycle or of a module whose names are known only as it runs. From the first cycle on, modules
-    /// stay in the handler's part.
-    pub fn of(bundle: &'a str, report: &'a Report) -> Option<Self> {
+    /// or an `import()` of a module whose names are known only as it runs.
+    ///
+    /// The parts end at the first module that can't be one: it is in a cycle, passes on a package's names, or `awaits`, for which
+    /// the next part would not wait. The rest stays in the handler's part, and there must then be no `import()`.
+    pub fn of(bundle: &'a str, report: &'a Report, awaits: impl Fn(&str) -> bool) -> Option<Self> {
         let handler = report.outputs.values().find_map(|output| output.entry_point.as_deref())?;
         // The report also lists imports that were only for types. The bundle has the others, under each module's name.
         let (mut packages, mut barrels, mut module) = (HashSet::new(), HashSet::new(), "");
@@ -70,8 +72,10 @@ impl<'a> Order<'a> {
             barrels.extend(line.trim_start().starts_with("__reExport(").then_some(module));
         }
         let walk = |first| {
-            let mut walk =
-                Walk { report, packages: packages.clone(), has_finished: HashMap::new(), order: Vec::new() };
+            let modules = report.inputs.keys().map(String::as_str);
+            let ends = modules.filter(|it| *it != first && (barrels.contains(it) || awaits(it))).collect();
+            let (packages, has_finished) = (packages.clone(), HashMap::new());
+            let mut walk = Walk { report, packages, ends, has_finished, order: Vec::new() };
             let is_whole = walk.visit(first).is_some();
             walk.order.truncate(walk.order.len() - usize::from(is_whole));
             (walk, is_whole)
@@ -89,14 +93,19 @@ impl<'a> Order<'a> {
             barrels.contains(module)
                 || report.inputs.get(*module).is_none_or(|it| it.format.as_deref() == Some("cjs"))
         };
-        if bundle.contains("__glob({") || later.iter().any(has_no_names) {
+        // esbuild splits that wrongly.
+        let imports_itself =
+            |(name, module): (&String, &Module)| module.imports.iter().any(|import| import.path == *name);
+        if bundle.contains("__glob({")
+            || later.iter().any(has_no_names)
+            || report.inputs.iter().any(imports_itself)
+        {
             return None;
         }
-        let has_part = |step: &Step| !matches!(step, Step::Module(module) if barrels.contains(module));
         let steps = |first| {
             let (walk, is_whole) = walk(first);
-            // What a later import shares with the rest of a cycle would get a part, and run out of turn.
-            (is_whole || later.is_empty()).then(|| (first, walk.order.into_iter().filter(has_part).collect()))
+            // What a later import shares with the rest would get a part, and run out of turn.
+            (is_whole || later.is_empty()).then_some((first, walk.order))
         };
         [handler].into_iter().chain(later.iter().copied()).map(steps).collect::<Option<_>>().map(Self)
     }
@@ -141,12 +150,14 @@ struct Walk<'a> {
     report: &'a Report,
     /// Each module with each package that it loads, unless another has done so.
     packages: HashSet<(&'a str, &'a str)>,
+    /// The modules that can't be parts.
+    ends: HashSet<&'a str>,
     has_finished: HashMap<&'a str, bool>,
     order: Vec<Step<'a>>,
 }
 
 impl<'a> Walk<'a> {
-    /// `None` if it meets a cycle.
+    /// `None` if it meets a cycle, or another end.
     fn visit(&mut self, module: &'a str) -> Option<()> {
         if let Some(has_finished) = self.has_finished.get(module) {
             return has_finished.then_some(());
@@ -162,6 +173,9 @@ impl<'a> Walk<'a> {
                 self.packages.retain(|(_, package)| *package != path);
                 self.order.push(Step::Package(path));
             }
+        }
+        if self.ends.contains(module) {
+            return None;
         }
         self.has_finished.insert(module, true);
         self.order.push(Step::Module(module));
