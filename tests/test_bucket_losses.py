@@ -207,6 +207,7 @@ def test_one_tenants_bad_zip_is_named_and_stops_no_backup_or_restore(lose, own_c
     (file,) = stored_zips(old)
     tenant.deploy(code=returning(7))
     lose(file)
+    old.cli("node", "stop", "nats-0")
 
     assert f"{file.name} of the tenant {unlucky.name}" in old.cli("backup", tmp_path / "backup").stdout
 

@@ -591,3 +591,14 @@ def test_deploying_an_image_again_stores_the_parts_that_the_bucket_has_lost(tena
     part.write_bytes(sound[::-1])
     deploy(tenant, uri, "once-more")
     assert part.read_bytes() == sound
+
+    # Now only a published version has it.
+    for name in "again", "once-more":
+        tenant.client.delete_function(FunctionName=name)
+    tenant.client.publish_version(**SAMPLE)
+    other = push_static(registry, "shop/mended:2", layer_of({"other": ""}))
+    tenant.client.update_function_code(**SAMPLE, ImageUri=other)
+    assert settled(tenant, "sample")["LastUpdateStatus"] == "Successful"
+    part.write_bytes(sound[::-1])
+    deploy(tenant, uri, "rolled-back")
+    assert part.read_bytes() == sound

@@ -123,7 +123,7 @@ impl CodeStore {
     }
 
     /// Whether the bucket says promptly that it has no whole copy of one of them.
-    pub async fn lacks_any(&self, codes: Vec<Code>) -> bool {
+    async fn lacks_any(&self, codes: Vec<Code>) -> bool {
         let lacks = |code| async move {
             let (bucket, blob) = (self.bucket().ok()?, EncryptedBlob::of(code));
             let whole = Some(blob.sealed_bytes());

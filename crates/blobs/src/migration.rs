@@ -46,8 +46,16 @@ impl OldStore {
     }
 
     pub fn has_every_server(&self) -> bool {
+        self.has_servers(|servers| servers.len())
+    }
+
+    pub fn has_most_servers(&self) -> bool {
+        self.has_servers(Servers::majority)
+    }
+
+    fn has_servers(&self, needed: fn(&Servers) -> usize) -> bool {
         let servers = self.servers.get().and_then(Option::as_ref);
-        servers.is_some_and(|servers| servers.iter().all(|server| server.current().is_some()))
+        servers.is_some_and(|all| all.iter().filter(|it| it.current().is_some()).count() >= needed(all))
     }
 
     /// Each chunk comes from any server that has it intact.

@@ -36,10 +36,10 @@ impl CodeFolder {
                 return Ok((0, None));
             }
             let (folder, zip) = match store.get(code).await {
-                // A server that is down may have code that has yet to be migrated.
+                // Servers that are down may have code that has yet to be migrated.
                 Err(error)
                     if error.downcast_ref().is_some_and(|it| {
-                        matches!(it, Damage::Corrupt(_)) || store.old().has_every_server()
+                        matches!(it, Damage::Corrupt(_)) || store.old().has_most_servers()
                     }) =>
                 {
                     return Ok((0, Some(code)));

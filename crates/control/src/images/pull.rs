@@ -107,11 +107,8 @@ async fn pull(caller: &Caller, source: PinnedImage) -> Result<Pulled> {
 
 async fn find_whole(caller: &Caller, account: &Account, source: &PinnedImage) -> Option<Pulled> {
     let pulled = find_stored(account, source)?;
-    let (store, parts) = (&caller.control.code, pulled.image.parts.clone());
-    // Deploying what is already there is the way to mend it. A rollback does not wait for all of it to be read.
-    let is_repeat = account.functions.values().any(|it| it.latest.code == pulled.code);
-    let is_broken =
-        if is_repeat { store.lacks_or_has_damaged_any(parts).await } else { store.lacks_any(parts).await };
+    // Deploying what is already there is the way to mend it.
+    let is_broken = caller.control.code.lacks_or_has_damaged_any(pulled.image.parts.clone()).await;
     (!is_broken).then_some(pulled)
 }
 
