@@ -266,6 +266,10 @@ def test_a_booking_is_refused_if_even_empty_handlers_would_not_fit_the_workers_m
     eventually(lambda: is_refused(scaling, most + 1))
     assert not is_refused(scaling, most)
 
+    neighbour = registered(small_worker.cluster.new_tenant(1000), runtime=runtime, code=returning(None))
+    book(neighbour, "open", "at(2097-06-01T09:00:00)", most - 4)
+    assert is_refused(scaling, 5) and not is_refused(scaling, 4)
+
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/booking_ignores_memory.md")
 def test_a_booking_must_fit_the_workers_memory_with_what_its_own_code_holds(small_worker):

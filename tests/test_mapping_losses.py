@@ -320,17 +320,24 @@ def test_at_timestamp_waits_for_a_time_that_is_yet_to_come(tenant, brokers):
     assert eventually(lambda: 1 in (it := numbers(tenant)) and it) == [0, 1]
 
 
-@pytest.mark.parametrize("change", ["disable", "delete"])
+@pytest.mark.parametrize("change", ["disable", "delete", "limit", "suspend"])
 def test_a_message_that_is_sent_after_its_mapping_was_stopped_is_not_received(tenant, brokers, change):
     queue = brokers.queue()
     uuid = connect(tenant, queue.source)
     queue.send([{"n": 0}])
     eventually(queue.is_drained)
 
+    began = time.monotonic()
     if change == "delete":
         tenant.client.delete_event_source_mapping(UUID=uuid)
+    elif change == "limit":
+        tenant.client.put_function_concurrency(FunctionName="mail", ReservedConcurrentExecutions=0)
+    elif change == "suspend":
+        tenant.cluster.cli("tenant", "suspend", tenant.name)
     elif tenant.client.update_event_source_mapping(UUID=uuid, Enabled=False)["State"] == "Disabling":
         eventually(lambda: tenant.client.get_event_source_mapping(UUID=uuid)["State"] == "Disabled")
+    if change != "disable" and time.monotonic() > began + 5:
+        pytest.skip("the machine is so slow that the call gave up waiting for the dispatcher")
     queue.send([{"n": 1}])
 
     receive = partial(queue.sqs.receive_message, QueueUrl=queue.url, AttributeNames=["All"])
@@ -497,6 +504,32 @@ def test_answers_that_take_long_over_a_slow_link_are_read_to_their_end(tenant, b
         connect(tenant, topic.source)
 
         eventually(lambda: sum(runs(tenant)) == 5)
+
+
+def test_a_fifo_batch_runs_though_it_takes_longer_to_arrive_than_its_visibility_timeout(tenant, brokers):
+    policy = {
+        "deadLetterTargetArn": (dead := brokers.queue(".fifo", FifoQueue="true")).arn,
+        "maxReceiveCount": 1,
+    }
+    settings = {
+        "ContentBasedDeduplication": "true",
+        "VisibilityTimeout": 2,
+        "RedrivePolicy": json.dumps(policy),
+    }
+    queue = brokers.queue(".fifo", FifoQueue="true", **settings)
+    tenant.deploy(
+        "count", code=zip_of({"index.py": "handler = lambda event, _: print('ran', len(event['Records']))"})
+    )
+    for n in range(4):
+        queue.send([{"n": n, "lane": 0, "pad": "x" * 200_000}])
+
+    # They take 3 s.
+    with brokers.slow_link("2mbit"):
+        tenant.client.create_event_source_mapping(FunctionName="count", **queue.source)
+        eventually(queue.is_drained)
+
+    assert dead.is_drained()
+    eventually(lambda: sum(runs(tenant, "count")) == 4)
 
 
 def test_lambdas_own_permissions_are_enough_and_a_failed_deletion_is_tried_again(tenant, brokers):

@@ -9,7 +9,8 @@ Fixed for what every sandbox takes. Open for what a function's own code holds.
 **Cause:** Workers admit sandboxes by the memory that they really hold, which is known only once they have started. Control knew only of seats.
 
 **Fix:** Workers tell their owner how much memory they may give, and control refuses a booking that could not fit even with empty handlers. All that is booked or provisioned in a partition counts 1 MB each,
-and a Java booking's own sandboxes 24 MB. A worker that has not said, as in an upgrade, turns the check off.
+and a Java booking must also fit beside the partition's other Java sandboxes at 24 MB each. At first it was checked alone, and a model testing bookings had three tenants each book 80 where 85 fitted.
+The two sums are checked apart, and the second only for bookings. A worker that has not said, as in an upgrade, turns the check off.
 
 | An empty handler's provisioned sandbox, in one run each | MB |
 |---|---|

@@ -15,6 +15,7 @@ use crate::caller::Caller;
 use crate::error::{Error, Result};
 use crate::quotas::zip_bytes;
 use crate::request::{Body, in_range};
+use crate::triggers::mappings::{polled_queues, until_stopped};
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -62,9 +63,10 @@ async fn reserve(named: Named, Body(request): Body<Reservation>) -> Reply {
         }
         named.function_in(account)?.reserved_concurrency = Some(wanted);
         limits.after(account)?;
-        Ok(Json(json!({ "ReservedConcurrentExecutions": wanted })))
+        Ok(polled_queues(account, |function| wanted == 0 && function == named.name))
     };
-    named.caller.edit(edit).await
+    until_stopped(&named.caller, &named.caller.edit(edit).await?).await;
+    Ok(Json(json!({ "ReservedConcurrentExecutions": wanted })))
 }
 
 async fn release(named: Named) -> Result<StatusCode> {

@@ -19,6 +19,7 @@ use crate::caller::{Caller, Operator};
 use crate::error::{Error, Result};
 use crate::lambda::ProvisioningCheck;
 use crate::request::{Body, Path, in_range, plain_name};
+use crate::triggers::mappings::{polled_queues, until_stopped};
 use crate::{Control, Routes, keys};
 
 const MAX_CONCURRENCY: u32 = 10_000_000;
@@ -128,9 +129,12 @@ async fn set_suspension(
             account.tenant.resumed_unix_ms = control.store_clock.now_at_most();
         }
         account.tenant.is_suspended = suspended;
-        Ok(Json(summary(account)))
+        Ok((summary(account), polled_queues(account, |_| suspended)))
     };
-    act_as(&control, &name).await?.edit(edit).await
+    let caller = act_as(&control, &name).await?;
+    let (summary, queues) = caller.edit(edit).await?;
+    until_stopped(&caller, &queues).await;
+    Ok(Json(summary))
 }
 
 #[derive(Deserialize)]

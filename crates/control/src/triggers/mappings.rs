@@ -353,23 +353,32 @@ async fn update(
         Ok(mapping)
     };
     let mapping = caller.edit(edit).await?;
-    let is_polling = !mapping.is_enabled && !until_stopped(&caller, &uuid, &mapping).await;
+    let is_polling =
+        !mapping.is_enabled && !until_stopped(&caller, queue_key(&uuid, &mapping).as_slice()).await;
     let status = is_polling.then(|| TriggerStatus { is_polling, ..TriggerStatus::default() });
     Ok((StatusCode::ACCEPTED, Json(describe(&caller, &uuid, &mapping, status))))
 }
 
 /// A queue counts a receive even of a message that is given back, so none that is sent after the call may be taken.
 /// False if no dispatcher has said in time that none will be.
-async fn until_stopped(caller: &Caller, uuid: &str, mapping: &Mapping) -> bool {
+pub async fn until_stopped(caller: &Caller, keys: &[String]) -> bool {
     let wait = async {
-        while matches!(mapping.source, MappingSource::Sqs(_))
-            && let statuses = statuses(caller, vec![[Mapping::PREFIX, uuid].concat()]).await
-            && statuses.is_none_or(|all| all.iter().any(|it| it.is_polling))
-        {
+        while statuses(caller, keys.to_vec()).await.is_none_or(|all| all.iter().any(|it| it.is_polling)) {
             sleep(STOP_CHECK_INTERVAL).await;
         }
     };
     timeout(STOP_TIMEOUT, wait).await.is_ok()
+}
+
+/// The keys of the enabled mappings that poll queues for some functions.
+pub fn polled_queues(account: &Account, is_for: impl Fn(&str) -> bool) -> Vec<String> {
+    let polled =
+        account.resources::<Mapping>().filter(|(_, it)| it.is_enabled && is_for(&it.function.function));
+    polled.filter_map(|(uuid, mapping)| queue_key(uuid, mapping)).collect()
+}
+
+fn queue_key(uuid: &str, mapping: &Mapping) -> Option<String> {
+    matches!(mapping.source, MappingSource::Sqs(_)).then(|| [Mapping::PREFIX, uuid].concat())
 }
 
 /// A mapping can always be switched off, even if its function or its secrets have gone.
@@ -423,7 +432,7 @@ async fn delete(caller: Caller, Path(uuid): Path<String>) -> Result<(StatusCode,
         Ok(mapping)
     };
     let mapping = caller.edit(edit).await?;
-    until_stopped(&caller, &uuid, &mapping).await;
+    until_stopped(&caller, queue_key(&uuid, &mapping).as_slice()).await;
     let mut answer = describe(&caller, &uuid, &mapping, None);
     answer["State"] = "Deleting".into();
     Ok((StatusCode::ACCEPTED, Json(answer)))

@@ -47,9 +47,18 @@ pub fn check_room(
         .and_then(|it| it.resolve(ours.qualifier.as_ref().unwrap_or(&Qualifier::LATEST), 0));
     let is_java = version.is_some_and(|it| it.runtime.language() == Language::Java);
     let Some(memory_mb) = memory_mb(control, &catalog, account).filter(|_| is_java) else { return Ok(()) };
-    Demand::default().check_booking(booking, present, memory_mb / LEAST_JAVA_SANDBOX_MB).map_err(|(when, wanted, free)| {
+    let mut of_java = Demand::default();
+    of_java.add(account, Some(ours), |function| is_all_java(account, function));
+    neighbours(&catalog, account)
+        .for_each(|other| of_java.add(other, None, |function| is_all_java(other, function)));
+    of_java.check_booking(booking, present, memory_mb / LEAST_JAVA_SANDBOX_MB).map_err(|(when, wanted, free)| {
         format!("From {when} {wanted} sandboxes would be booked, but the workers' memory has room for at most {free} of Java's. Ask the operator to add workers.")
     })
+}
+
+fn is_all_java(account: &Account, function: &str) -> bool {
+    let function = account.functions.get(function);
+    function.is_some_and(|it| it.versions().all(|version| version.runtime.language() == Language::Java))
 }
 
 /// For every change that a tenant makes, and for its moves. Fails if that takes seats which another tenant has booked. Says whether

@@ -142,11 +142,14 @@ impl Lane {
         Ok(())
     }
 
-    /// For how long a message is hidden at a time. Over a slow link, much of that passes on its way here.
+    /// For how long a message is hidden at a time. Over a slow link, much of that passes on its way here. Nothing tells
+    /// how long the next answer will take, and a FIFO batch that has become visible can't run, so it always has the slack.
     fn hold(&self) -> Duration {
         let on_its_way = Duration::from_secs((2 * self.queue.transfer_time.get()).as_secs());
         let is_late = self.queue.late_at.get().is_some_and(|at| at.elapsed() < SQS_SLACK_LASTS);
-        self.queue.visibility.get().max(SQS_MIN_HOLD) + on_its_way + SQS_SLACK * u32::from(is_late)
+        self.queue.visibility.get().max(SQS_MIN_HOLD)
+            + on_its_way
+            + SQS_SLACK * u32::from(is_late || self.queue.name.is_fifo())
     }
 
     /// Returns how many messages came, filtered out or not.

@@ -1,0 +1,13 @@
+# A FIFO batch that was slow to arrive was dead-lettered without a run
+
+**Found by:** A model testing queues and topics.
+
+**Showed:** With a visibility timeout of 3 s, one receive allowed and a link of 4 Mbit/s, ten messages of 200 kB never ran, and their group went on. The mapping said `OK`.
+
+**Cause:** Messages are hidden for longer by the time that the last answer took, which says nothing of the first, or of one that follows small ones. A FIFO batch that has become visible is let go, since another may have it.
+
+**Fix:** A FIFO queue's messages are always hidden for 20 s more, as any are on a starved machine. One that fails still comes back after the queue's own timeout, if the mapping may change its visibility.
+
+**Test:** `test_a_fifo_batch_runs_though_it_takes_longer_to_arrive_than_its_visibility_timeout` in `tests/test_mapping_losses.py`.
+
+**Cost:** What a lost dispatcher held comes back 20 s later. An answer that takes over 20 s longer than the last, and than the timeout, still uses up a receive.
