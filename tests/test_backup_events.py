@@ -16,7 +16,7 @@ def causes(tenant):
 
 
 def with_a_paused_queue(cluster):
-    """Gives a tenant, its dead letter, and an event that waits. Another has finished."""
+    """Gives a tenant, its dead letter, and an event that waits. Another has finished, and a fourth was purged."""
     tenant = cluster.new_tenant()
     deploy(tenant)
     tenant.client.put_function_event_invoke_config(FunctionName="mail", MaximumRetryAttempts=0)
@@ -24,7 +24,6 @@ def with_a_paused_queue(cluster):
     eventually(lambda: dead in causes(tenant) and finished in {run["id"] for run in runs(tenant)})
     eventually(lambda: cluster.metric("dispatcher", "lanternfish_events_queued") == 0)
     tenant.client.put_function_concurrency(FunctionName="mail", ReservedConcurrentExecutions=0)
-    # It is written after the note that the first has finished.
     tenant.cli("events", "purge", purged := send_dead(tenant))
     assert purged not in causes(tenant)
     return tenant, dead, send(tenant, {"text": SECRET})
