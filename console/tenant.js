@@ -78,7 +78,7 @@ function accountPage(view, signal, past) {
     const tally = (field, colour) => (row) =>
       h(row[field] ? `span.${colour}` : "span.grey", count(row[field] ?? ifNone));
     const columns = {
-      Name: ({ name }) => h("a", { href: `#${name}` }, name),
+      Name: ({ name }) => h("a.wraps", { href: `#${name}` }, name),
       Runtime: (row) => row.runtime,
       "#Invokes": tally("invokes", ""),
       "#Errors": tally("errors", "red"),

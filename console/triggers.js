@@ -61,8 +61,8 @@ const columns = {
   Function: (row) => h("span.wraps", row.functions.join(", ")),
   Source: (row) => h("code.wraps", row.source),
   State: (row) => row.state,
-  "Last run": (row) => time(row.last_run_unix_ms),
-  "Next run": (row) => time(row.next_run_unix_ms),
+  "Last run": (row) => h("span.breaks", time(row.last_run_unix_ms)),
+  "Next run": (row) => h("span.breaks", time(row.next_run_unix_ms)),
   "#Lag": (row) => count(row.lag),
   "Trigger's last error": (row) =>
     row.last_error && h("span.red.wraps", `${time(row.last_error_unix_ms)}: ${row.last_error}`),

@@ -56,7 +56,8 @@ def test_the_longest_name_wraps(page, tenant):
 
     sign_in(page, tenant)
 
-    for table in page.locator(".letters"), page.locator(".triggers"):
+    functions = page.locator(".scrolls", has=page.get_by_role("columnheader", name="Runtime"))
+    for table in page.locator(".letters"), page.locator(".triggers"), functions:
         expect(table).to_contain_text(name)
         assert table.evaluate("it => it.scrollWidth <= it.clientWidth")
 

@@ -15,6 +15,9 @@ FLIT = (
     '[build-system]\nrequires = ["flit_core"]\nbuild-backend = "flit_core.buildapi"\n'
     '[project]\nname = "{}"\nversion = "1"\ndescription = ""\n'
 )
+OUT_OF_ORDER = pytest.mark.xfail(
+    strict=True, reason="journal/bugs/typescript_module_imports_run_out_of_order.md"
+)
 FILES = "sorted(str(path) for path in __import__('pathlib').Path().glob('{}') if 'pyc' not in str(path))"
 
 
@@ -51,7 +54,7 @@ def test_so_is_one_that_it_writes_elsewhere_though_an_ignored_copy_lies_among_it
         "import pathlib, setuptools.command.build_py as it\n"
         "class Build(it.build_py):\n"
         "    def run(self):\n"
-        "        super().run()\n"
+        "        super().run(), open('src/common/laptop.py')\n"
         "        pathlib.Path(self.build_lib, 'common/built.py').write_text('AT = 1')\n"
         "__import__('setuptools').setup(cmdclass={'build_py': Build})"
     )
@@ -62,6 +65,19 @@ def test_so_is_one_that_it_writes_elsewhere_though_an_ignored_copy_lies_among_it
 
     assert deployed(cli) == ["common/__init__.py", "common/built.py"]
     assert all((folder / name).exists() for name in sources)
+
+
+def test_an_ignored_file_is_left_out_though_builds_share_a_folder(cli, folder, tmp_path):
+    cli("init")
+    files = {f"src/common/{name}.py": f"NAME = '{name}'" for name in ["__init__", "laptop"]}
+    settings = {
+        "pyproject.toml": SETUPTOOLS.format("common"),
+        "setup.cfg": f"[build]\nbuild_base = {tmp_path}/out",
+    }
+    write(folder, files | settings | {".lanternfishignore": "laptop.py", "requirements.txt": "."})
+    answer_with(folder, FILES.format("common/*"))
+
+    assert deployed(cli) == ["common/__init__.py"]
 
 
 def test_a_file_can_be_included_from_a_folder_that_is_left_out(cli, folder):
@@ -337,13 +353,34 @@ def test_dependencies_that_would_be_read_wrongly_are_refused(tenant, cli, folder
             {"own.ts": "export const n = 3, again = async () => (await import('./own')).n"},
             3,
         ),
+        (
+            "import { result } from './seat'; import 'settings'",
+            {
+                "load.ts": "await new Promise((done) => setTimeout(done, 20)); process.env.SEAT = 'A1'",
+                "seat.ts": "import './load'; export const result = process.env.SEAT",
+            },
+            "A1",
+        ),
+        (
+            "import './env'; import { result } from './seat'",
+            {
+                "load.ts": "import 'settings/slow.js'",
+                "seat.ts": "import './load'; export const result = process.env.SEAT",
+                "../settings/slow.js": "await new Promise((done) => setTimeout(done, 20)); process.env.SEAT = 'A1'",
+            },
+            "A1",
+        ),
+        pytest.param(
+            "import './env'; import './a'; import { db as result } from 'settings'; await import('./late')",
+            {"a.ts": "import './b'", "b.ts": "import './a'", "late.ts": "export {}"},
+            "prod",
+            marks=OUT_OF_ORDER,
+        ),
         pytest.param(
             "import './a'; import './env'; import { db as result } from 'settings'",
             {"a.ts": "import './b'", "b.ts": "import './a'"},
             "prod",
-            marks=pytest.mark.xfail(
-                strict=True, reason="journal/bugs/typescript_module_imports_run_out_of_order.md"
-            ),
+            marks=OUT_OF_ORDER,
         ),
     ],
     ids=[
@@ -358,6 +395,9 @@ def test_dependencies_that_would_be_read_wrongly_are_refused(tenant, cli, folder
         "after_a_barrel",
         "after_an_await",
         "importing_itself",
+        "after_its_own_imports_await",
+        "after_a_packages_await",
+        "with_a_cycle_and_a_later_import",
         "after_a_cycle",
     ],
 )

@@ -17,3 +17,5 @@
 **Test:** `tests/test_console_pages.py`.
 
 **Cost:** Nothing.
+
+**Missed at first,** and found by a model testing the fixes in a browser: the table of functions did not wrap a long name, and that of triggers overflowed once a row had both its times. Both wrap now. `test_the_longest_name_wraps` covers the first; the second has no test.

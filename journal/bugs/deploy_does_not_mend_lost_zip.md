@@ -11,3 +11,6 @@
 **Test:** `test_bucket.py::test_so_does_deploying_its_project_again`.
 
 **Cost:** A deploy that changes only settings uploads its zip too.
+
+Like any upload, it gives the code the limits of its key. So the same folder, deployed with a key that has other limits, is a new version. A model that tested the fix asked whether that is a bug.
+It is not: the two versions have different rights, and `UpdateFunctionCode` with the same zip does the same.

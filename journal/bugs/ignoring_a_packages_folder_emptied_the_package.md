@@ -9,7 +9,9 @@
 **Fix:** What leaves a package is named, and a package of which nothing would be left is refused. A `!` pattern includes from a folder only if it spells that folder out. Old builds are not searched, and of equal sources any that is ignored decides.
 
 **A bug of that fix:** If a build wrote a module elsewhere, and an ignored file of the same name and bytes lay among the sources, the module was left out too. Build tools copy sources to the same place, so the two can't be told apart there.
-Such a package is now built again, from a copy without the ignored files, and what still comes out the same stays.
+Such a package is now built again, from a copy in which each ignored file is a line longer, and what still comes out the same stays.
+A first version deleted those files. A model found that a build which reads one then failed, and that a leftover in a shared `build_base` let an ignored file through (`test_an_ignored_file_is_left_out_though_builds_share_a_folder`).
+A build that writes a module only where it is missing packs the ignored copy, which is left out and named.
 
 **Test:** `test_deploy_layouts.py::test_a_package_whose_files_are_all_ignored_is_refused`, `test_so_is_one_that_it_writes_elsewhere_though_an_ignored_copy_lies_among_its_sources`, and new cases in the tests of those fixes.
 

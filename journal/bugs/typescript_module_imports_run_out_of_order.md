@@ -19,14 +19,15 @@
 A project stays one bundle if it has a computed import, an `import()` beside one of those or of the module itself, or one of CommonJS or of a module with `export * from` a package. Splitting those was built, and changed other things.
 A refusal would stop most projects with a cycle, which nearly always work: nothing shows whether a package depends on what a module did.
 
-**Bugs of the split,** which a model found by comparing it with Node and 0.3.0, and which are fixed by ending it earlier:
+**Bugs of the split,** which a model found by comparing it with Node and 0.3.0, in 507 random projects and 47 made by hand. They are fixed by ending it earlier, and by having each part import those that its module does:
 
 | Showed | Case |
 |---|---|
 | A module with `export * from` a package ran after those that follow it | `after_a_barrel` |
 | A module no longer waited for an earlier one's `await`, and lost its secret. Node does not wait either, but 0.3.0 did | `after_an_await` |
+| A module did not even wait for one that it imports, since esbuild drops an import of a part whose names are not used | `after_its_own_imports_await`, `after_a_packages_await` |
 | A module's `import()` of itself threw | `importing_itself` |
 
-**Test:** `test_deploy_layouts.py::test_typescript_modules_and_packages_run_in_the_order_of_their_imports`. The case `after_a_cycle` of `test_a_typescript_project_that_is_split_means_the_same` is expected to fail.
+**Test:** `test_deploy_layouts.py::test_typescript_modules_and_packages_run_in_the_order_of_their_imports`. The cases `after_a_cycle` and `with_a_cycle_and_a_later_import` of `test_a_typescript_project_that_is_split_means_the_same` are expected to fail.
 
 **Cost:** Two more runs of esbuild, and up to two files to load for each module. Neither was timed.

@@ -16,14 +16,14 @@ use super::local_copies::{LocalCopies, is_build_base};
 use crate::tenant::ignore_rules::{Rules, Verdict};
 
 /// Returns the sources of what it took out, but for hidden files. What the build wrote after it `began` stays, as a file of
-/// its version does. So does what is still the same in the folder that `build_without` fills, when it lacks those sources.
+/// its version does. So does what is still the same in the folder that `build_altered` fills, after altering those sources.
 pub fn remove(
     package: &Installed,
     project: &Path,
     stage: &Path,
     copies: &LocalCopies,
     began: SystemTime,
-    build_without: impl FnOnce(&Path, &[&Path]) -> Result<PathBuf>,
+    build_altered: impl FnOnce(&Path, &[&Path]) -> Result<PathBuf>,
 ) -> Result<Vec<PathBuf>> {
     let Some(folder) = package.source.as_ref().filter(|_| package.is_from_folder) else {
         return Ok(Vec::new());
@@ -54,9 +54,8 @@ pub fn remove(
         is_any_left |= best.is_some();
     }
     let is_shown = |path: &PathBuf| !path.iter().any(|name| name.as_encoded_bytes().starts_with(b"."));
-    // A build that fails without them has not made them.
     if ignored.keys().any(is_shown)
-        && let Ok(built) = build_without(folder, &Vec::from_iter(ignored.values().copied()))
+        && let Ok(built) = build_altered(folder, &Vec::from_iter(ignored.values().copied()))
     {
         let before = ignored.len();
         ignored.retain(|path, _| fs::read(built.join(path)).ok() != fs::read(stage.join(path)).ok());

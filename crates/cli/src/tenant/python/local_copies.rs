@@ -77,10 +77,14 @@ impl LocalCopies {
     }
 
     /// Fails for a file that the copy has only by a link to its folder, as that is the original.
-    pub fn remove(&self, original: &Path) -> Result<()> {
+    pub fn add_line(&self, original: &Path) -> Result<()> {
         let copy = self.copy_of(original);
         ensure!(self.holds(&copy.with_file_name("").canonicalize()?), "{} has no copy", original.display());
-        Ok(fs::remove_file(copy)?)
+        let (bytes, permissions) = (fs::read(&copy)?, copy.metadata()?.permissions());
+        // It may be a link itself.
+        fs::remove_file(&copy)?;
+        fs::write(&copy, [&bytes, &b"\n"[..]].concat())?;
+        Ok(fs::set_permissions(copy, permissions)?)
     }
 
     pub fn holds(&self, folder: &Path) -> bool {

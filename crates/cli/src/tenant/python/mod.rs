@@ -141,7 +141,7 @@ fn install_once(
         *source = copies.to_originals(&source.to_string_lossy()).into();
     }
     for package in &installed {
-        let again = |source: &Path, files: &[&Path]| build_without(source, files, &reinstall, stage);
+        let again = |source: &Path, files: &[&Path]| build_altered(source, files, &reinstall, stage);
         let removed = ignored_files::remove(package, folder, stage, &copies, began, again)?;
         note_left_out(&format!("is ignored in {}", package.name), &removed, progress);
     }
@@ -184,13 +184,13 @@ fn rebuild(folders: BTreeSet<PathBuf>, mut uv: Command, copies: &mut LocalCopies
     output(uv.args(["--no-deps", "--reinstall"])).map(drop)
 }
 
-/// Builds a package from a copy that lacks some of its files. Returns where it is installed, which is not in the stage.
-fn build_without(folder: &Path, files: &[&Path], uv: &Command, stage: &Path) -> Result<PathBuf> {
+/// Builds a package from a copy in which some files are a line longer. Returns where it is installed, which is not in the stage.
+fn build_altered(folder: &Path, files: &[&Path], uv: &Command, stage: &Path) -> Result<PathBuf> {
     let scratch = tempfile::tempdir_in(stage.with_file_name(""))?.keep();
     let (target, mut copies) = (scratch.join("stage"), LocalCopies::new(scratch.join("copies")));
     let copy = copies.add(folder.into())?;
     copies.make()?;
-    BTreeSet::from_iter(files).into_iter().try_for_each(|file| copies.remove(file))?;
+    BTreeSet::from_iter(files).into_iter().try_for_each(|file| copies.add_line(file))?;
     fs::create_dir(&target)?;
     let mut uv = copy_with(uv, |argument| if argument == stage { target.as_os_str() } else { argument });
     output(uv.args(["--no-deps", copy.as_str()]))?;

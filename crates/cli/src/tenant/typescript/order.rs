@@ -30,6 +30,7 @@ pub struct Report {
 #[serde(default, rename_all = "camelCase")]
 pub struct Module {
     imports: Vec<Import>,
+    inputs: Map<String, Value>,
     entry_point: Option<String>,
     format: Option<String>,
 }
@@ -42,6 +43,13 @@ struct Import {
     external: bool,
     #[serde(default)]
     with: Map<String, Value>,
+}
+
+impl Import {
+    /// Data has attributes, and runs nothing.
+    fn is_static(&self) -> bool {
+        self.kind == "import-statement" && self.with.is_empty()
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -131,18 +139,31 @@ impl<'a> Order<'a> {
             &format!("--chunk-names={stem}{PART}{SHARED}[hash]"),
         ]);
         output(esbuild.arg(format!("--outdir={}", bundle.with_file_name("").display())))?;
+        let part = |module: &str| names.get(module).map(String::as_str);
+        // esbuild imports only the parts whose names a part uses. It must also wait for those that wait for a package.
+        let Report { inputs, outputs } = files::read_json(report)?;
+        for (path, output) in &outputs {
+            let imports = output.inputs.keys().filter_map(|it| inputs.get(it)).flat_map(|it| &it.imports);
+            let others =
+                imports.filter(|it| it.is_static() && !it.external && !output.inputs.contains_key(&it.path));
+            let file = bundle.with_file_name(Path::new(path).file_name().unwrap_or_default());
+            begin_with(&file, others.filter_map(|import| part(&import.path)))?;
+        }
         for (first, steps) in &self.0 {
-            let imports = steps.iter().map(|step| match step {
-                Step::Package(name) => format!("import {}; ", json!(name)),
-                Step::Module(module) => format!("import {}; ", json!(names[module])),
+            let imports = steps.iter().filter_map(|step| match *step {
+                Step::Package(name) => Some(name),
+                Step::Module(module) => part(module),
             });
-            // On the banner's line, so that the source map still holds.
-            let path = bundle.with_file_name(&names[first]);
-            let (text, imports) = (fs::read_to_string(&path)?, String::from_iter(imports));
-            fs::write(path, text.replacen("import ", &(imports + "import "), 1))?;
+            begin_with(&bundle.with_file_name(&names[first]), imports)?;
         }
         number_shared_parts(bundle, report)
     }
+}
+
+/// The imports go on the banner's line, so that the source map still holds.
+fn begin_with<'a>(part: &Path, imports: impl Iterator<Item = &'a str>) -> Result<()> {
+    let imports: String = imports.map(|name| format!("import {}; ", json!(name))).collect();
+    Ok(fs::write(part, fs::read_to_string(part)?.replacen("import ", &(imports + "import "), 1))?)
 }
 
 /// Finds the order in which Node would finish modules and packages.
@@ -163,9 +184,8 @@ impl<'a> Walk<'a> {
             return has_finished.then_some(());
         }
         self.has_finished.insert(module, false);
-        // Data has attributes, and runs nothing.
         let imports = self.report.inputs.get(module)?.imports.iter();
-        for import in imports.filter(|it| it.kind == "import-statement" && it.with.is_empty()) {
+        for import in imports.filter(|it| it.is_static()) {
             let path = &*import.path;
             if !import.external {
                 self.visit(path)?;
