@@ -28,6 +28,9 @@ A refusal would stop most projects with a cycle, which nearly always work: nothi
 | A module did not even wait for one that it imports, since esbuild drops an import of a part whose names are not used | `after_its_own_imports_await`, `after_a_packages_await` |
 | A module's `import()` of itself threw | `importing_itself` |
 
+After those fixes its author ran 226 more random projects. None was worse than with 0.3.0: 124 behaved as on Node, 99 ran in another order or loaded a package early, as above,
+and three with a top-level `await` and an `import()` failed their trial, as they fail to start with 0.3.0.
+
 **Test:** `test_deploy_layouts.py::test_typescript_modules_and_packages_run_in_the_order_of_their_imports`. The cases `after_a_cycle` and `with_a_cycle_and_a_later_import` of `test_a_typescript_project_that_is_split_means_the_same` are expected to fail.
 
 **Cost:** Two more runs of esbuild, and up to two files to load for each module. Neither was timed.
