@@ -279,8 +279,10 @@ and asks the nodes nothing. A scene is set again only if the answer is one of th
 
 | The answer | The stall that must have been seen |
 |---|---|
-| "had not answered by the deadline" | 20 ms of a worker's loop or a front-end's thread as the run was sent, or of a worker's loop as it ended |
-| "was held up", or a 503 for want of time | 200 ms of one thread in all, in stalls of 40 ms or more |
+| "had not answered by the deadline" | 20 ms of a worker's loop or a front-end's thread as the run was sent, or of a worker's loop as it ended. At the end, time that the loop spent computing or blocked does not count |
+| "while its worker was held up" | 200 ms of a worker's loop, in stalls of 40 ms or more, if one of them was as the run was sent or just before its end, or a guard stalled too. Or 200 ms of the thread that thaws |
+| The same, for a stream or an event | 200 ms of either of those or of a front-end's thread, at any time |
+| "its start was held up", or a 503 for want of time | 200 ms of one thread on its way |
 
 We timed out a handler that prints, on a machine with a load near 60.
 
@@ -291,7 +293,12 @@ We timed out a handler that prints, on a machine with a load near 60.
 | After it, without | 80 | 0 | | 5 as unanswered, and none as held up |
 
 So the old tests would have failed about one time in five with `--stalls`, and a system that is wrong is still caught in over nine runs of ten on a busy machine. Those figures are of a first version, which added up the stalls of all threads.
-Each thread is now judged alone. The watcher can't tell its own stall from a pause of the machine, so as root it has real-time priority.
+
+A model that read it disagreed in three points, and the rules above are the result: a loop that killed a sandbox slowly excused itself, a stall of a thread that can't cause the answer excused it, and so did one at a time when the run needed nothing.
+With them and `--stalls`, 2 of 48 answers were `OutcomeUnknown`, and both were explained. Two things are still weaker than the old tests were. The watcher does not know which of several workers had the run. And
+`test_a_handler_cannot_pass_its_failure_off_as_the_platforms` excuses a stall at any time, also one that its handler has caused.
+
+The watcher can't tell its own stall from a pause of the machine, so as root it has real-time priority.
 
 `test_a_reader_that_outlasts_the_timeout_gets_a_broken_response` now also demands that the timeout is the only verdict in the log, and `test_a_sandbox_that_timed_out_is_replaced_before_the_next_invoke_asks` counts inits only once its own sandbox's is in the log.
 `test_a_read_waits_for_a_change_that_is_slow` now waits for the reads that it starts.

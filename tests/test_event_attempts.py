@@ -51,7 +51,8 @@ def test_a_handler_cannot_pass_its_failure_off_as_the_platforms(cluster, misdeed
         send(tenant, {"sleep": 60})
         return eventually(lambda: dead_letters(tenant)), tenant.cli("logs", "mail").stdout
 
-    for scene in scenes(cluster):
+    # The call does not end at the run's deadline, so nothing says which stalls were near that.
+    for scene in scenes(cluster, needs_platform=True):
         deploy_without_retries(tenant := cluster.new_tenant(), in_handler=misdeed, Timeout=6, MemorySize=3008)
         [letter], _ = scene.watch(fail, tenant)
 

@@ -144,7 +144,7 @@ def test_a_run_that_fails_in_mid_stream_never_looks_complete(tenant, runtime, fa
         body, ending = Stream(tenant, wanted).rest()
         return body[:100], ending
 
-    for scene in scenes(tenant.cluster):
+    for scene in scenes(tenant.cluster, needs_platform=True):
         eventually(lambda: browse("GET", url).status == 201)
         body, ending = scene.watch(read)
     assert body.startswith(b"first") and ending["ErrorCode"] == error
@@ -363,16 +363,21 @@ def test_nor_is_one_that_was_held_up_a_little_at_a_time(stoppable, stall):
     reading.result()
     assert events[-1]["InvokeComplete"]["ErrorCode"] == "Lanternfish.OutcomeUnknown"
     # A front-end that wakes after the deadline gives that answer too, whatever the worker made of the run.
-    assert set(logged_verdicts(tenant)) == {"was held up"}
+    assert set(logged_verdicts(tenant)) == {"while its worker was held up"}
 
 
 def logged_verdicts(tenant):
-    return eventually(lambda: re.findall("was held up|timed out", tenant.cli("logs", "sample").stdout))
+    return eventually(
+        lambda: re.findall(
+            "while its worker was held up|its start was held up|timed out",
+            tenant.cli("logs", "sample").stdout,
+        )
+    )
 
 
 def time_out_reading(cluster, read):
     """Asserts that the run times out. Gives its tenant, and what `read` made of its URL."""
-    for scene in scenes(cluster):
+    for scene in scenes(cluster, needs_platform=True):
         url = deploy(tenant := cluster.new_tenant(), Timeout=3)
         eventually(lambda: browse("GET", url).status == 201)  # noqa: B023
         result, verdicts = scene.watch(lambda: (read(url), logged_verdicts(tenant)))  # noqa: B023

@@ -1,8 +1,8 @@
 """A program that notes when other processes' threads stand still, by what the kernel says of them.
 
-Its argument is a JSON object of lists of threads' folders in /proc. One that begins with `+` wakes every 25 ms even with nothing to do.
+Its argument is a JSON object of lists of threads' folders in /proc. One that begins with `+` has a timer, and wakes even with nothing to do.
 It prints an empty line, and watches until its input closes. It then prints that object with each thread's stalls in place of its folder,
-as pairs of readings of the monotonic clock.
+each as its beginning and end by the monotonic clock, and how much of it the thread spent computing or blocked outside its event loop.
 """
 
 import contextlib
@@ -15,33 +15,41 @@ import time
 SAMPLE_S = 0.002
 # A thread that is not found asleep for so long is stopped, waiting for a core or for the kernel, or behind with its work.
 MIN_AWAKE_S = 0.008
-# A thread whose virtual core is taken from it still seems asleep, but misses its timers.
+# A thread whose virtual core is taken from it still seems asleep, but misses its timers. A node's loop has one of 25 ms or less.
 MAX_SLEEP_S = 0.035
 
 
 class Thread:
     def __init__(self, argument):
         folder, self.has_timer = argument.lstrip("+"), argument.startswith("+")
-        self.stat, self.schedstat = (os.open(f"{folder}/{it}", os.O_RDONLY) for it in ("stat", "schedstat"))
-        self.asleep_at = self.woke_at = time.monotonic()
-        self.turns, self.stalls = None, []
+        self.files = [os.open(f"{folder}/{name}", os.O_RDONLY) for name in ("stat", "schedstat", "wchan")]
+        self.turns, self.blocked_s, self.stalls = None, 0, []
+        self.sampled_at = now = time.monotonic()
+        # Moments, each with the thread's own time until then.
+        self.asleep = self.woke = now, int(os.pread(self.files[1], 64, 0).split()[0]) / 1e9
 
     def sample(self, is_last):
-        is_asleep = os.pread(self.stat, 512, 0).rpartition(b") ")[2].startswith(b"S")
-        turns, now = os.pread(self.schedstat, 64, 0).split()[2], time.monotonic()
+        stat, schedstat, wchan = (os.pread(file, 512, 0) for file in self.files)
+        state, (cpu_ns, _, turns), now = stat.rpartition(b") ")[2][:1], schedstat.split(), time.monotonic()
+        if state == b"D" or (state == b"S" and wchan != b"0" and b"poll" not in wchan):
+            self.blocked_s += min(now - self.sampled_at, MIN_AWAKE_S)
+        self.sampled_at, moment = now, (now, int(cpu_ns) / 1e9 + self.blocked_s)
         if turns != self.turns or is_last:
-            if self.has_timer and now - self.woke_at > MAX_SLEEP_S:
-                self.note(self.woke_at, now)
-            self.turns, self.woke_at = turns, now
-        if is_asleep or is_last:
-            if now - self.asleep_at > MIN_AWAKE_S:
-                self.note(self.asleep_at, now)
-            self.asleep_at = now
+            if self.has_timer and now - self.woke[0] > MAX_SLEEP_S:
+                self.note(self.woke, moment)
+            self.turns, self.woke = turns, moment
+        if state == b"S" or is_last:
+            if now - self.asleep[0] > MIN_AWAKE_S:
+                self.note(self.asleep, moment)
+            self.asleep = moment
 
     def note(self, began, ended):
         while self.stalls and self.stalls[-1][1] > began:
             began = min(began, self.stalls.pop()[0])
         self.stalls.append((began, ended))
+
+    def report(self):
+        return [(began, ended, own - own_before) for (began, own_before), (ended, own) in self.stalls]
 
 
 def main():
@@ -55,7 +63,7 @@ def main():
         is_last = bool(select.select([sys.stdin], [], [], SAMPLE_S)[0])
         for thread in threads:
             thread.sample(is_last)
-    print(json.dumps({kind: [thread.stalls for thread in some] for kind, some in kinds.items()}))
+    print(json.dumps({kind: [thread.report() for thread in some] for kind, some in kinds.items()}))
 
 
 if __name__ == "__main__":

@@ -4,7 +4,6 @@ If a node stalls, the true answer to a run that overran may be `OutcomeUnknown`.
 explains this very answer was seen from outside. Any other answer is the test's to judge.
 """
 
-import itertools
 import json
 import subprocess
 import sys
@@ -17,17 +16,22 @@ WATCH = Path(__file__).with_name("stall_watch.py")
 MAX_SCENES = 10
 # The platform takes the blame once it has held a run up for 200 ms.
 HOLD_UP_S, MIN_COUNTED_S = 0.2, 0.04
+# The guard beats every 50 ms, and is late after 150.
+MIN_GUARDS_S = 0.09
 # The run's way to its worker and the verdict's way back have 45 ms together, of which a slow disk may take 20.
 MARGIN_S = 0.02
 # Those two trips lie this near to the call's two ends.
 MOMENT_S = 0.15
 
 
-def scenes(cluster):
-    """Loop over this, and make one call in each round through `watch`. It ends with the first round that no stall has spoiled."""
+def scenes(cluster, needs_platform=False):
+    """Loop over this, and make one call in each round through `watch`. It ends with the first round that no stall has spoiled.
+
+    A run that `needs_platform` may be held up by a stall at any time, as a stream is.
+    """
     spoiled = []
     while len(spoiled) < MAX_SCENES:
-        yield (scene := Scene(cluster, len(spoiled)))
+        yield (scene := Scene(cluster, len(spoiled), needs_platform))
         if not scene.spoiled_by:
             return
         print("A stall spoiled the scene:", scene.spoiled_by)
@@ -36,8 +40,9 @@ def scenes(cluster):
 
 
 class Scene:
-    def __init__(self, cluster, number):
-        self.cluster, self.number, self.spoiled_by = cluster, number, None
+    def __init__(self, cluster, number, needs_platform=False):
+        self.cluster, self.number, self.needs_platform = cluster, number, needs_platform
+        self.spoiled_by = None
 
     def watch(self, call, *arguments, **options):
         """Gives the call's result, whose text must have the platform's verdict."""
@@ -51,7 +56,7 @@ class Scene:
                 result = refusal = error
             ended = time.monotonic()
             stalls = json.loads(watch.communicate()[0])
-        self.spoiled_by = explanation(str(result), stalls, began, ended)
+        self.spoiled_by = explanation(str(result), stalls, began, ended, self.needs_platform)
         if refusal and not self.spoiled_by:
             raise refusal
         if not self.spoiled_by:
@@ -59,32 +64,40 @@ class Scene:
         return result
 
 
-def explanation(verdict, stalls, began, ended):
+def explanation(verdict, stalls, began, ended, needs_platform=False):
     """`stalls` has a list for each thread, by the thread's kind."""
+
+    def longest(kinds, span, at_least=0, counts_own=True):
+        """The most time that one such thread has lost within the span, in stalls of at least that length."""
+        since, to = span
+
+        def lost(start, end, own):
+            within = min(end, to) - max(start, since) - (0 if counts_own else own)
+            return max(0, within) if end - start >= at_least else 0
+
+        return max(sum(lost(*stall) for stall in thread) for kind in kinds.split() for thread in stalls[kind])
+
+    whole = began, ended
+    # A wait for the lease puts off the moment at which the run is sent.
+    there = began, began + MOMENT_S + longest("placement", (began, began + 1))
     if "had not answered by the deadline" in verdict:
-        # A wait for the lease puts off the moment at which the run is sent.
-        sent_by = began + MOMENT_S + longest(stalls["placement"], (began, began + 1))
-        there, back = (began, sent_by), (ended - MOMENT_S, ended)
-        stalled, enough = (
-            longest(stalls["frontend"], there) + longest(stalls["worker"], there, back),
-            MARGIN_S,
+        # At the deadline, a loop that computes or blocks may be dealing with this very run, and that is no excuse.
+        back = longest("worker", (ended - MOMENT_S, ended), counts_own=False)
+        stalled, enough = longest("frontend", there) + longest("worker", there) + back, MARGIN_S
+    elif "while its worker was held up" in verdict:
+        # An idle run is excused only by a stall as it was sent or just before its end, or if the whole machine may have stood still.
+        may_matter = (
+            longest("worker", there, MIN_COUNTED_S)
+            or longest("worker", (ended - HOLD_UP_S - MOMENT_S, ended), MIN_COUNTED_S)
+            or longest("guard", whole, MIN_GUARDS_S)
         )
-    elif "was held up" in verdict or "no sandbox could be reached in time" in verdict:
-        threads = itertools.chain.from_iterable(stalls.values())
-        counted = [[(start, end) for start, end in it if end - start >= MIN_COUNTED_S] for it in threads]
-        stalled, enough = longest(counted, (began, ended)), HOLD_UP_S
+        kinds = "warden worker frontend" if needs_platform else "warden worker" if may_matter else "warden"
+        stalled, enough = longest(kinds, whole, MIN_COUNTED_S), HOLD_UP_S
+    elif "its start was held up" in verdict or "no sandbox could be reached in time" in verdict:
+        stalled, enough = longest("frontend placement worker", whole, MIN_COUNTED_S), HOLD_UP_S
     else:
         return None
     return f"stalls of {stalled:.3f} s: {verdict[-200:]}" if stalled >= enough else None
-
-
-def longest(threads, *spans):
-    """The most time that one of the threads has lost within these spans."""
-
-    def lost(stalls):
-        return sum(max(0, min(end, to) - max(start, since)) for start, end in stalls for since, to in spans)
-
-    return max(map(lost, threads))
 
 
 def threads_of(cluster):
@@ -95,9 +108,15 @@ def threads_of(cluster):
 
     def named(prefix, nodes):
         threads = (thread for node in nodes for thread in Path(f"/proc/{node['pid']}/task").iterdir())
-        return [str(thread) for thread in threads if name_of(thread).startswith(prefix)]
+        return [str(thread) for thread in threads if text_of(thread / "comm").startswith(prefix)]
+
+    def guard(node):
+        children = Path(f"/proc/{node['pid']}/task").glob("*/children")
+        processes = (Path("/proc", pid) for file in children for pid in text_of(file).split())
+        return next(f"+{it}" for it in processes if "helper" in text_of(it / "comm"))
 
     return {
+        "guard": list(map(guard, cluster.nodes("worker"))),
         "frontend": named("serve-", cluster.nodes("frontend")[:1]),
         "placement": loops("placement"),
         "worker": loops("worker"),
@@ -105,8 +124,8 @@ def threads_of(cluster):
     }
 
 
-def name_of(thread):
+def text_of(file):
     try:
-        return (thread / "comm").read_text()
+        return file.read_text()
     except OSError:
         return ""
