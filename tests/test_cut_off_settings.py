@@ -114,6 +114,7 @@ def test_a_url_is_opened_and_changes_its_invoke_mode_at_once(cluster, cut_off, t
     client.update_function_url_config(**SAMPLE, AuthType="NONE")
     assert post() == post(Authorization="Bearer of the handler's own") == (b"hello", True)
     assert post(**cluster.operator.sign("POST", url, b"hello").headers) == 503, "checking it used up the body"
+    assert "settings have just changed" in (cluster.dir / "logs/frontend-0.log").read_text()
     client.update_function_url_config(**SAMPLE, InvokeMode="RESPONSE_STREAM")
     assert post() == post(**tenant.sign("POST", url, b"hello").headers) == (b"hello", False)
     client.update_function_url_config(**SAMPLE, AuthType="AWS_IAM")

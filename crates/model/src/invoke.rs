@@ -244,6 +244,7 @@ impl InvokeError {
                 | Self::CodeUnavailable
                 | Self::Unavailable
                 | Self::Overloaded
+                | Self::RightsChanged
         )
     }
 }

@@ -183,6 +183,7 @@ impl Urls<'_> {
         url: &mut Found,
         address: Address<'_>,
         request: &NormalizedRequest,
+        request_id: RequestId,
         upload: &mut Upload<'_>,
     ) -> Result<(Option<Seen>, Bytes), ApiError> {
         if !url.settings.is_public {
@@ -206,7 +207,7 @@ impl Urls<'_> {
             }
             // The body may have been used up to check the signature.
             if request.looks_signed() {
-                return Err(ApiError::unavailable(InvokeError::UrlChanged));
+                return Err(just_changed(url, request_id));
             }
         }
         Ok((None, upload.read(limits::SYNC_REQUEST_BYTES).await?.0))
@@ -220,7 +221,7 @@ impl Urls<'_> {
         request_id: RequestId,
         upload: &mut Upload<'_>,
     ) -> Result<(Response<Bytes>, Option<Box<StreamBody>>), ApiError> {
-        let (key, body) = self.authenticate(url, address, request, upload).await?;
+        let (key, body) = self.authenticate(url, address, request, request_id, upload).await?;
         let first = url.seen.id.clone();
         let has_body = !body.is_empty();
         let answer = self.run(url, address, request, request_id, (key, body), upload).await;
@@ -310,7 +311,7 @@ impl Urls<'_> {
             let time_left = order.timeout.saturating_sub(arrived.at.elapsed());
             let id = url.seen.id.clone();
             let refreshed = timeout(time_left, self.refresh(url, address)).await;
-            refreshed.map_err(|_| ApiError::unavailable(InvokeError::UrlChanged))??;
+            refreshed.map_err(|_| just_changed(url, request_id))??;
             is_refreshed = true;
             // The key was checked, and the event was made, for that URL alone.
             if url.seen.id != id || url.wants_rest_event != is_rest {
@@ -325,8 +326,9 @@ impl Urls<'_> {
             Ok((answer, timing)) => (answer.outcome, timing),
             // We did not check the signature, which may be good.
             Err(InvokeError::UrlClosed) if key.is_none() && request.looks_signed() => {
-                return Err(ApiError::unavailable(InvokeError::UrlChanged));
+                return Err(just_changed(url, request_id));
             }
+            Err(InvokeError::UrlChanged) => return Err(just_changed(url, request_id)),
             Err(error) => return Err(ApiError::not_run(error, || address.host.to_owned())),
         };
         if let Some(stream) = stream.filter(|_| outcome.is_streaming) {
@@ -377,6 +379,14 @@ fn peer(connection: &Connection) -> Peer {
         uses_tls: connection.uses_tls.get(),
         is_trusted_proxy: connection.is_trusted_proxy.get(),
     }
+}
+
+/// The invoker neither logs nor counts this error, since most such invokes are tried again at once.
+fn just_changed(url: &Found, request_id: RequestId) -> ApiError {
+    let refusal = ApiError::unavailable(InvokeError::UrlChanged);
+    invoke::log_failure(request_id, &url.target, &InvokeError::UrlChanged);
+    usage::count_refusal(&url.target, refusal.status);
+    refusal
 }
 
 fn no_such_url() -> ApiError {
