@@ -15,7 +15,24 @@ rows are only added until a shipment is made, so an older copy makes some of the
 
 **Still open:** A worker that loses its disk loses 3 s, and a front-end its last refusals. Readers are warned. `test_an_answered_run_is_counted_though_its_worker_is_lost` is expected to fail.
 
-- Copying the open rows to a control node, as [lines are](unsent_lines_go_with_their_worker.md), counts wrongly. If the worker was only cut off, the copy takes the ID first, and the ledger refuses the larger batch. Closed batches every 50 ms would make sixty times the rows.
-- A model that checked this saw a way round that: keep the copy until the worker's next life, or its retirement, shows that no larger batch can come. It was not built. A copy of all open rows every 50 ms is up to sixty times today's traffic, so it would have to send only what has changed.
 - Front-ends were left out because a tenant's made-up names are bounded for each interval, and a sixtieth of the interval would let in sixty times as many.
 - While the control plane is down, the argument for lines holds here too. That test is such a case.
+
+## Attempts for a lost disk
+
+Both sent each snapshot to a control node as well, as [lines are](unsent_lines_go_with_their_worker.md), in about 150 lines. They differ in when that node stores its copy.
+A worker ran 31 invokes, and was killed 0.3 s later, and its files of counts were deleted. In the last row no node was lost: the control nodes were paused for 6 s while invokes went on. Each cell is one run, or three.
+
+| Counted | No copy | Stored once the worker's next life has sent what its disk had | Stored when the link ends |
+|---|---|---|---|
+| The worker returns | 1 of 31 | 31 of 31 | Not run |
+| The control nodes restart first | 1 of 31 | 1 of 31 | Not run |
+| It never returns | 1 of 31 | 1 of 31 | 31 of 31 |
+| No node is lost | All | All | **39 of 132, 135 of 152,** and all |
+
+The second loses counts that are safe today. A copy has the IDs of rows that the worker is still adding to, and if it is stored first the ledger refuses the larger batch. A control node can't tell a lost worker from a broken link, so a longer wait only makes that rarer.
+
+The first counts rightly, but saves nothing when a machine is gone for good, and leaves the warning in place. It was not kept, since that part did not seem worth a new kind of message and state on every control node.
+Its CPU was not the reason. In the lab's `history`, at 330 runs a second of 400 tenants, a run cost the reporter 22 µs in place of 18, and the control nodes 177 in place of 165, in one run each. Its traffic was not measured.
+
+Closing a batch every 50 ms would be right in both cases, and was not built: it stores up to sixty times the rows.
