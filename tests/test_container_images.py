@@ -564,10 +564,20 @@ def test_and_it_can_open_meminfo(tenant, registry):
     assert tenant.invoke(event={"at": "open('/proc/meminfo').read(8)"}).result == "MemTotal"
 
 
-def test_an_images_java_handler_that_cannot_be_loaded_never_goes_live(tenant, registry, tmp_path):
+JAVA_GOES_LIVE = pytest.mark.xfail(
+    strict=True, reason="journal/bugs/deploy_puts_java_without_its_jar_live.md"
+)
+
+
+@pytest.mark.parametrize(
+    "files",
+    [{}, pytest.param({"etc/ld.so.preload": ""}, marks=JAVA_GOES_LIVE)],
+    ids=["with our library", "without it, as with musl"],
+)
+def test_an_images_java_handler_that_cannot_be_loaded_never_goes_live(files, tenant, registry, tmp_path):
     # That class has no constructor without arguments.
     config = {"Entrypoint": ["/var/runtime/bootstrap"], "Env": ["_HANDLER=java.io.File::getName"]}
-    uri = registry.push("java:1", *aws_java_layers(), **config)
+    uri = registry.push("java:1", *aws_java_layers(), layer_of(files), **config)
     project = f'name = "till"\nimage = "{uri}"\nalias = "live"\ntimeout_s = 60\nmemory_mb = 512\n'
     (tmp_path / "lanternfish.toml").write_text(project)
 

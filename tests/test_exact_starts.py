@@ -103,7 +103,7 @@ def test_a_node_imports_call_is_made_once_by_each_sandbox_and_never_by_a_templat
     tenant.deploy("counter", code=zip_of({"index.py": "def handler(event, context): print(event)"}))
     tenant.deploy(runtime="nodejs22.x", code=zip_of({"index.js": NODE_CHECKOUT}), MemorySize=256)
 
-    assert ready_template(tenant)["ended_by"] == "the first use of the ID from index.js:3"
+    assert ready_template(tenant)["ended_by"] == "before the first use of the ID from index.js:3"
     assert logged(tenant, "sample") == logged(tenant, "counter") == []
     first = tenant.invoke().result
     assert first[1:] == ["on-demand", CLONE_PID]

@@ -18,6 +18,9 @@
 
 **Test:** `a_template_compiles_nothing_ahead_that_it_has_no_memory_for`, which failed on Node 20 and 22 before.
 
-**Cost:** It overrates real code about fivefold, so at 128 MB a bundle of over about 3 MB is compiled in each clone, where that limit was 4. The template also reads each source once more.
+**Cost:** It overrates real code about fivefold, so at 128 MB a bundle of over about 3 MB is compiled in each clone, where that limit was 4. The template also reads each file once more.
 
 **Wrong guess:** The first test used the nested script, and still failed on Node 24. A fresh process needs 122 MB just to parse that.
+
+**A bug in the fix,** found by a model testing clones: it took the source from the debugger, as JSON, to count its functions. A module of 3.5 million Chinese characters then ran the template out of memory, which it had not before.
+The functions are now counted in the file, 16 KB at a time. A script that is no file is judged by its length alone. The test has that case.

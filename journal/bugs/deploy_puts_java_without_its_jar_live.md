@@ -9,9 +9,9 @@
 **Fix:** The preloaded library stands between Java's library and the JVM, and gives the JVM another class of that name, whose constructor throws the fault. The client then reports a failed init. It also keeps the class from being taken from an archive.
 So this holds for images and added runtimes too, which bring their own client, and no file of theirs is changed. `deploy`'s own parsing of class files is deleted.
 
-**Test:** `test_deploy_trial.py::test_a_java_handler_that_cannot_be_loaded_never_goes_live`, and `test_an_images_java_handler_that_cannot_be_loaded_never_goes_live` with the client as AWS publishes it.
+**Test:** `test_deploy_trial.py::test_a_java_handler_that_cannot_be_loaded_never_goes_live`, and `test_an_images_java_handler_that_cannot_be_loaded_never_goes_live` with the client as AWS publishes it. Its case without our library is expected to fail.
 
-**Cost:** A JVM for musl does not load the library, and AWS's own base images could not be tried.
+**Cost:** A JVM for musl [does not load the library](old_images_cannot_open_their_output.md#a-library-for-musl), and AWS's own base images could not be tried.
 
 | Tried before | Result |
 |---|---|

@@ -23,7 +23,7 @@
 
 **Cost:** A fresh start forks once more, and holds one more pid number. A Python clone copies its heap at its first full collection.
 Without the proxies, what a Node import computes between its last `require`, or use of `process`, and its first denied step is repeated in each clone. So the case "computing just before a step is not repeated" now reads the clock through `process`,
-and its old form is `test_computing_just_before_date_now_is_not_repeated`, which is expected to fail.
+and its old form is `test_computing_just_before_date_now_is_not_repeated`, which is expected to fail. The template's summary still named the denied step as the place from which clones run, as a model testing projects found. It now says "before" that step.
 With the lab's Fastify checkout, on Node 20 and 24 and a busy machine, two runs each:
 
 | | Before | After |

@@ -18,6 +18,9 @@ const BYTES_AT_FIRST = 16 << 20;
 /** @type {any} */
 const session = new (require("node:inspector").Session)();
 const { connect, disconnect, post } = session;
+const { closeSync, constants, openSync, readSync } = require("node:fs");
+const { fileURLToPath } = require("node:url");
+const chunk = Buffer.allocUnsafeSlow(16 << 10);
 const { rss } = process.memoryUsage;
 // Most of it is Node's program, which costs the function nothing.
 const rssAtFirst = rss();
@@ -37,8 +40,7 @@ exports.compileFunctions = function () {
       const { scriptId, url, length } = scripts[index];
       if (length > room || !/^(file:\/\/)?\/(?!var\/runtime\/(bootstrap|node\/))/.test(url)) continue;
       const spare = MEMORY_BYTES - BYTES_AT_FIRST - (rss() - rssAtFirst) - length * PEAK_PER_SOURCE_BYTE;
-      // Fetching the source takes half as much as compiling it.
-      if (spare < 0 || spare < countFunctions(scriptId) * PEAK_PER_FUNCTION) continue;
+      if (spare < countFunctions(url) * PEAK_PER_FUNCTION) continue;
       room -= length;
       post.call(session, "Debugger.getPossibleBreakpoints", { start: { scriptId, lineNumber: 0 } });
     }
@@ -47,15 +49,19 @@ exports.compileFunctions = function () {
   }
 };
 
-/** It may count too many. @param {string} scriptId */
-function countFunctions(scriptId) {
-  let source = "";
-  const take = (/** @type {unknown} */ _, /** @type {any} */ result) => (source = result?.scriptSource ?? "");
-  post.call(session, "Debugger.getScriptSource", { scriptId }, take);
-  const count = (/** @type {string} */ mark) => {
-    let found = 0;
-    for (let at = source.indexOf(mark); at >= 0; at = source.indexOf(mark, at + 1)) found++;
-    return found;
-  };
-  return count("=>") + count("){") + count(") {");
+/** It may count too many. The debugger would need tens of bytes for each character to give the source. @param {string} url */
+function countFunctions(url) {
+  let [fd, found] = [-1, 0];
+  try {
+    fd = openSync(url.startsWith("/") ? url : fileURLToPath(url), constants.O_RDONLY | constants.O_NONBLOCK);
+    for (let offset = 0, size; offset < 3 * MAX_SOURCE_BYTES && (size = readSync(fd, chunk, 0, chunk.length, offset)); offset += size) {
+      for (const mark of ["=>", "){", ") {"]) {
+        for (let at = chunk.indexOf(mark); at >= 0 && at < size; at = chunk.indexOf(mark, at + 1)) found++;
+      }
+    }
+  } catch {
+    // A script need not come from a file.
+  }
+  if (fd >= 0) closeSync(fd);
+  return found;
 }

@@ -95,7 +95,7 @@ function passSafePoint() {
   safePoints++;
   // If a second pass is denied too, the import is not what it seemed, and none of it is shared.
   if (!plan) lastSafePoint[0] = safePoints;
-  else if (safePoints === plan.safePoint) fork(plan.reason);
+  else if (safePoints === plan.safePoint) fork(`before ${plan.reason}`);
 }
 exports.passSafePoint = passSafePoint;
 

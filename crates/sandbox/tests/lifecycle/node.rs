@@ -161,13 +161,19 @@ pub fn compiling_source() -> String {
 }
 
 async fn a_template_compiles_nothing_ahead_that_it_has_no_memory_for(bench: &Bench) {
-    let functions = format!("function(a){{{}}},", "a();".repeat(50)).repeat(18_000);
-    let source =
-        format!("exports.kept = [Buffer.alloc(50 << 20, 1), {functions}]; exports.handler = () => 1");
-    for snap_start in [true, false] {
-        let template = bench.template("app.js", &source, snap_start).await.unwrap();
+    let calls = format!("function(a){{{}}},", "a();".repeat(50)).repeat(18_000);
+    let (arrows, text) = (format!("()=>[{}],", "()=>1,".repeat(100)).repeat(1500), "語".repeat(3_500_000));
+    for kept in [
+        format!("Buffer.alloc(50 << 20, 1), {calls}"),
+        format!("Buffer.alloc(50 << 20, 1), {arrows}"),
+        format!("'{text}'"),
+    ] {
+        let source = format!("exports.kept = [{kept}]; exports.handler = () => 1");
+        for snap_start in [true, false] {
+            let template = bench.template("app.js", &source, snap_start).await.unwrap();
 
-        assert_eq!(result(&invoke(&mut bench.clone_of(&template).await, json!({})).await), 1);
+            assert_eq!(result(&invoke(&mut bench.clone_of(&template).await, json!({})).await), 1);
+        }
     }
 }
 
