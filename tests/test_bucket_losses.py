@@ -192,7 +192,6 @@ def test_that_cluster_has_the_later_lines_too_and_the_longer_retention(garage, o
     new.cli("restore", tmp_path / "backup", "--seal-key", old.dir / "secrets/seal.key")
 
     follow(tenant, new)
-    del tenant.env
     eventually(lambda: "after the backup" in tenant.cli("logs", "sample", check=False).stdout)
     assert [it["retentionInDays"] for it in tenant.connect("logs").describe_log_groups()["logGroups"]] == [30]
 
@@ -245,7 +244,6 @@ def restored_lines(cluster, tenant, backup):
     cluster.up(*SMALL)
     assert "Warning" not in cluster.cli("restore", backup).stdout
     follow(tenant, cluster)
-    del tenant.env
     eventually(lambda: tenant.cli("logs", "sample", check=False).returncode == 0)
     return lines_of(tenant)
 

@@ -164,7 +164,6 @@ def test_a_backup_has_the_logs(own_cluster, tmp_path):
     assert "Warning" not in new.cli(*arguments).stdout
 
     follow(tenant, new)
-    del tenant.env
     eventually(lambda: tenant.cli("logs", "sample", check=False).returncode == 0)
     say(tenant, "after")
     assert printed(tenant) == ["before", "after"]
