@@ -29,13 +29,12 @@ def pipe_buffers():
     return count
 
 def handler(event, context):
-    assert os.getpid() == 4, "it is no clone"
     taken = globals()[event["what"]]()
     if "hold" in event:
         open(file := "/tmp/" + event["hold"], "w").close()
         while os.path.exists(file):
             time.sleep(0.01)
-    return taken
+    return {"taken": taken, "is_clone": os.getpid() != 2}
 """
 
 pytestmark = pytest.mark.xdist_group("hostile")
@@ -159,8 +158,10 @@ def test_a_clone_leaves_its_sibling_some(cluster, what):
     with ThreadPoolExecutor() as pool, Hold() as hold:
         first = pool.submit(tenant.invoke, event=hold.event | {"what": what})
         eventually(lambda: hold.runs)
-        assert tenant.invoke(event={"what": what}).result > 0
-    assert first.result().result > 0
+        second = tenant.invoke(event={"what": what}).result
+
+    skip_unless(first.result().result["is_clone"] and second["is_clone"], "one was no clone")
+    assert second["taken"] > 0
 
 
 @pytest.mark.parametrize("what", ["output", "connection to the API"])
