@@ -414,10 +414,11 @@ def test_and_those_small_ones_outlive_it(small_machine):
         for count in range(12):
             runs.append(pool.submit(borrower.invoke, event=hold.event | {"mb": 40}))
             eventually(lambda count=count: hold.runs > count)
-        if shop.invoke(event={"mb": 350, "pause": 0.02}).payload != "finished":
-            pytest.skip("the large run did not get its memory")
+        large = shop.invoke(event={"mb": 350, "pause": 0.02})
 
     assert [run.result().result for run in runs] == ["finished"] * 12
+    if large.payload != "finished":
+        pytest.skip("the large run ended before it needed their memory")
 
 
 def test_a_hog_on_one_worker_takes_nothing_from_another(small_machine):
