@@ -50,6 +50,19 @@ def test_a_limited_key_limits_others_code_only_by_settings_that_can_bring_code(t
     assert call(tenant, "payroll") == DENIED
 
 
+def test_a_deploy_of_unchanged_code_changes_no_limits(tenant, tmp_path):
+    key, project = narrow_key(tenant), tmp_path / "sample"
+    tenant.cli("init", "python", project)
+    (project / "index.py").write_text(PYTHON)
+    tenant.cli("deploy", project)
+
+    assert "runs version 1" in key.cli("deploy", project).stdout
+    assert call(tenant, "payroll") == "done"
+    key.client.update_function_configuration(**SAMPLE, Environment={"Variables": {"COLOUR": "red"}})
+    tenant.cli("deploy", project)
+    assert call(tenant, "payroll") == DENIED
+
+
 def test_new_code_does_not_approve_a_role_that_a_limited_key_chose(tenant):
     key, account = narrow_key(tenant), new_secret(tenant).split(":")[4]
     deploy_reader(key, f"arn:aws:iam::{account}:role/payments")

@@ -6,11 +6,10 @@
 
 **Cause:** `deploy` did not upload a zip whose hash the function had already. [The earlier fix](same_zip_does_not_mend_lost_code.md) covered only the API.
 
-**Fix:** That shortcut is removed.
+**Fix:** `deploy` asks whether the cluster can read that zip, and uploads it if not.
 
-**Test:** `test_bucket.py::test_so_does_deploying_its_project_again`.
+**A first fix always uploaded it,** and its author thought that harmless. A model that tested it showed otherwise: an upload gives the code its key's limits, so a deploy of unchanged code lifted a limit, or cut a live function's calls off.
 
-**Cost:** A deploy that changes only settings uploads its zip too.
+**Test:** `test_bucket.py::test_so_does_deploying_its_project_again`, and `test_code_boundaries.py::test_a_deploy_of_unchanged_code_changes_no_limits`.
 
-Like any upload, it gives the code the limits of its key. So the same folder, deployed with a key that has other limits, is a new version. A model that tested the fix asked whether that is a bug.
-It is not: the two versions have different rights, and `UpdateFunctionCode` with the same zip does the same.
+**Cost:** A deploy of unchanged code downloads its zip, and so fails while the bucket is down. One that does mend it gives the code its key's limits.

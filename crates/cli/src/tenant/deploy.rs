@@ -5,8 +5,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use bytes::Bytes;
 use clap::Args;
-use http::Method;
+use http::{Method, Request, Uri};
 use indicatif::{HumanBytes, ProgressBar, ProgressFinish, ProgressStyle};
 use model::Version;
 use serde_json::json;
@@ -18,7 +19,7 @@ use super::project::{Access, PROJECT_FILE, Project};
 use super::trial::{self, Trial};
 use super::triggers;
 use super::url::{self, Url};
-use crate::api::{Api, plain_name};
+use crate::api::{Api, Refusal, plain_name};
 use crate::output::{Output, note, say};
 
 /// Longer than any init may take. After this the deploy fails, and the alias stays.
@@ -256,9 +257,23 @@ async fn upload(
         let say = || note!("The new version lacks the role {}, as {PROJECT_FILE} has no `role`.", old.role);
         api.progress.as_ref().map_or_else(say, |progress| progress.suspend(say));
     }
-    // Also if it is unchanged, since that mends a zip which the bucket has lost.
+    // An upload would give the code this key's limits.
+    if configured.code_sha256 == BASE64_STANDARD.encode(package::hash(zip).0)
+        && !has_lost_code(api, &function).await?
+    {
+        return Ok(configured);
+    }
     code["RevisionId"] = json!(configured.revision_id);
     api.call(Method::PUT, &format!("{function}/code"), &code).await
+}
+
+/// Whether the cluster can't read a function's zip, which uploading it again mends.
+async fn has_lost_code(api: &Api, function: &str) -> Result<bool> {
+    let described: serde_json::Value = api.get(function).await?;
+    let Some(link) = described["Code"]["Location"].as_str() else { return Ok(false) };
+    let download = api.send(Request::get(link.parse::<Uri>()?.path()).body(Bytes::new())?).await;
+    // On a slow link it may time out, which says nothing of the zip.
+    Ok(download.is_err_and(|error| error.is::<Refusal>()))
 }
 
 /// The cluster gives up a pull that takes too long.

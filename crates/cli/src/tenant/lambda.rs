@@ -73,6 +73,7 @@ pub struct Configuration {
     pub memory_size: u32,
     pub timeout: u32,
     pub code_size: u64,
+    pub code_sha256: String,
     #[serde(default, skip_serializing)]
     pub role: String,
     pub last_modified: String,
