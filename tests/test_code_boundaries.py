@@ -53,7 +53,9 @@ def test_a_limited_key_limits_others_code_only_by_settings_that_can_bring_code(t
 def test_a_deploy_of_unchanged_code_changes_no_limits(tenant, tmp_path):
     key, project = narrow_key(tenant), tmp_path / "sample"
     tenant.cli("init", "python", project)
-    (project / "index.py").write_text(PYTHON)
+    (project / "handler.py").write_text(PYTHON)
+    settings = project / "lanternfish.toml"
+    settings.write_text(settings.read_text().replace("timeout_s = 10", "timeout_s = 60"))
     tenant.cli("deploy", project)
 
     assert "runs version 1" in key.cli("deploy", project).stdout
