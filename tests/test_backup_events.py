@@ -65,7 +65,9 @@ def test_a_restore_brings_back_unfinished_events_and_runs_none_until_they_are_re
     eventually(lambda: {"id": queued, "version": "$LATEST", "event": {"text": SECRET}} in runs(tenant))
 
 
-def test_a_restore_leaves_alone_the_events_that_the_stores_still_know_of(own_cluster, tmp_path):
+def test_a_restore_leaves_alone_the_events_that_the_stores_still_hold_and_brings_back_the_others(
+    own_cluster, tmp_path
+):
     cluster = own_cluster(*SMALL)
     tenant, dead, queued = with_a_paused_queue(cluster)
     cluster.cli("backup", tmp_path / "backup")
@@ -74,9 +76,10 @@ def test_a_restore_leaves_alone_the_events_that_the_stores_still_know_of(own_clu
     restore_in_place(cluster, tmp_path / "backup", keeping="nats")
 
     eventually(lambda: tenant.cli("events", "list", check=False).returncode == 0)
-    assert causes(tenant) == {}
+    eventually(lambda: causes(tenant) == {dead: "RetriesExhausted"})
     tenant.client.delete_function_concurrency(FunctionName="mail")
     eventually(lambda: queued in {run["id"] for run in runs(tenant)})
+    assert causes(tenant) == {dead: "RetriesExhausted"}
 
 
 def test_a_backup_that_cannot_read_the_queue_says_so_and_so_does_its_restore(own_cluster, tmp_path):

@@ -9,8 +9,11 @@
 **Fix:** `backup` reads each shard's log from every store that answers, into the dispatchers' own ledger, and saves what is unfinished, sealed. It needs no dispatcher. A reader that a trim overtakes goes on to the log's new end,
 where compaction has put what it missed. With fewer than two stores it saves what it found, and both it and the restore warn.
 
-A restore makes each event a dead letter, with its own ID, and dead letters stay as they were. Batches keep their IDs, and one that the stores already have or have retired is left alone. So a restore can be repeated, and one that
+A restore makes each event a dead letter, with its own ID, and dead letters stay as they were. An event that the stores still hold is left alone. So a restore can be repeated, and one that
 replaces only etcd disturbs no live event.
+
+At first batches kept their IDs, and those that the stores had retired were left out too. A model testing stored data restored a backup, deleted its tenant, and restored a later one: 21 of 26 events were missing, with no warning.
+The log does not say whether a run or a deletion finished an event. So finished ones now come back, in batches with new IDs.
 
 **Rejected:**
 

@@ -1,15 +1,20 @@
 //! The unfinished events in a backup: a series of the log's own messages, each after its length.
 //!
 //! Nothing tells which of them ran after the backup was taken. So a restore runs none, and makes each a dead letter that its
-//! tenant can redrive. It leaves alone those that the stores still know of.
+//! tenant can redrive. It leaves alone those that the stores still hold. One that they have as finished comes back, since
+//! its tenant's deletion may be what finished it.
 
+use std::collections::HashSet;
 use std::io::{BufRead, BufReader, BufWriter, Seek, Write};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use catalog::seal::Seal;
-use event_log::{Failure, MessageSize, Purpose, Record, Replica, Replicas, Shard, read_saved, write_saved};
+use event_log::{
+    BatchId, Failure, MessageSize, Progress, Purpose, Record, Replica, Replicas, Shard, Writer, read_saved,
+    write_saved,
+};
 use futures::future::join_all;
 use model::{Catalog, Cause, NodeConfig, ProtocolVersion};
 use tokio::time::timeout;
@@ -83,17 +88,33 @@ impl Stores {
         seal: &Seal,
         version: ProtocolVersion,
     ) -> Result<()> {
-        let mut present: Option<(Shard, Ledger)> = None;
-        while let Some(mut batches) = read_saved(saved, seal)? {
-            let Some(Record::Batch(_, events)) = batches.first() else { continue };
+        // The saved batches' own IDs may have been retired.
+        let (writer, mut present) = (Writer::of_new_life(), None::<(Shard, HashSet<_>, u64)>);
+        while let Some(records) = read_saved(saved, seal)? {
+            let Some(Record::Batch(_, events)) = records.first() else { continue };
             let shard = Shard::of(events.first().context("a saved batch is empty")?.2.target.tenant);
-            let (_, ledger) = match present.take().filter(|(last, _)| *last == shard) {
+            let (_, held, number) = match present.take().filter(|(last, ..)| *last == shard) {
                 Some(same) => present.insert(same),
-                None => present.insert((shard, self.read(shard, |_| Ok(())).await?)),
+                None => {
+                    let ledger = self.read(shard, |_| Ok(())).await?;
+                    present.insert((
+                        shard,
+                        ledger.unfinished().map(|it| (it.id, it.target.clone())).collect(),
+                        0,
+                    ))
+                }
             };
             self.check_majority()?;
-            batches.retain(|record| matches!(record, Record::Batch(id, _) if !ledger.has_seen(*id)));
-            batches.iter_mut().for_each(make_dead_letters);
+            let mut batches = Vec::new();
+            for record in records {
+                let Record::Batch(_, mut events) = record else { continue };
+                events.retain(|(.., event)| !held.contains(&(event.id, event.target.clone())));
+                events.iter_mut().for_each(|(_, progress, _)| make_dead_letter(progress));
+                if !events.is_empty() {
+                    batches.push(Record::Batch(BatchId { writer, number: *number }, events));
+                    *number += 1;
+                }
+            }
             if !batches.is_empty() {
                 self.append(shard, &batches, version).await?;
             }
@@ -165,13 +186,10 @@ fn still_needed(batch: Record, ledger: &Ledger, catalog: &Catalog) -> Option<Rec
     ledger.copy(id, &events).filter(|copy| matches!(copy, Record::Batch(_, events) if !events.is_empty()))
 }
 
-fn make_dead_letters(batch: &mut Record) {
-    let Record::Batch(_, events) = batch else { return };
-    for (_, progress, _) in events.iter_mut().filter(|(_, progress, _)| progress.failure.is_none()) {
-        progress.revision = progress.revision.saturating_add(1);
-        progress.failure =
-            Some(Box::new(Failure { cause: Cause::Interrupted, error: Some(WHY_DEAD.into()) }));
-    }
+fn make_dead_letter(progress: &mut Progress) {
+    progress.revision = progress.revision.saturating_add(1);
+    let restored = || Box::new(Failure { cause: Cause::Interrupted, error: Some(WHY_DEAD.into()) });
+    progress.failure.get_or_insert_with(restored);
 }
 
 /// Reads a log that its holder is compacting meanwhile.

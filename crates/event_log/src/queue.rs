@@ -94,7 +94,7 @@ impl EventQueue {
     pub fn connect(config: &NodeConfig) -> Result<Self> {
         let servers = Servers::connect(config)?;
         let seal = Arc::new(Seal::load(&config.credentials_dir)?);
-        let writer = Writer { started_unix_s: wire::unix_s() as u32, nonce: rand::random() };
+        let writer = Writer::of_new_life();
         let intake = |shard| {
             let waiting = Mutex::new(WriteQueue::new(config.settings.event_write_mb_per_s << 20));
             let intake = Arc::new(Intake { waiting, arrived: Notify::new(), backlogs: Mutex::default() });

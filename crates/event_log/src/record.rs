@@ -34,6 +34,12 @@ pub struct Writer {
     pub nonce: u64,
 }
 
+impl Writer {
+    pub fn of_new_life() -> Self {
+        Self { started_unix_s: wire::unix_s() as u32, nonce: rand::random() }
+    }
+}
+
 /// A writer numbers its batches without gaps, so that a few ranges describe all that are finished.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct BatchId {

@@ -146,7 +146,7 @@ impl Restore {
                 say!("Restored {}.", contents(&catalog));
                 if events.count > 0 {
                     say!(
-                        "Its {} event(s) may have run since, so they are dead letters, unless the stores still knew of them. \
+                        "Its {} event(s) may have run since, so they are dead letters, unless they are still in the queue. \
                          Their tenants can run them with `lanternfish events redrive`.",
                         events.count
                     );

@@ -212,6 +212,10 @@ impl Ledger {
         self.events.get(&slot)
     }
 
+    pub fn unfinished(&self) -> impl Iterator<Item = &Unfinished> {
+        self.events.values()
+    }
+
     /// Whether the event is known to have come as far as this revision, or to have finished.
     pub fn has_reached(&self, slot: Slot, revision: u32) -> bool {
         self.event(slot)
