@@ -304,6 +304,24 @@ def test_at_timestamp_runs_no_earlier_record_from_behind_an_open_transaction(ten
     assert sorted(eventually(lambda: {0, 1} <= set(it := numbers(tenant)) and it)) == [0, 1]
 
 
+def test_at_timestamp_reads_all_of_a_partition_that_is_added_to_a_topic_made_anew(tenant, brokers):
+    topic, start = brokers.topic(partitions=2), int(time.time()) - 600
+    topic.send([{"n": -1, "lane": lane % 2} for lane in range(4)], timestamp=(start - 1) * 1000)
+    uuid = connect(tenant, topic.source, StartingPosition="AT_TIMESTAMP", StartingPositionTimestamp=start)
+    eventually(topic.is_drained)
+    make_anew(topic)
+    # For the poller to ask for the partitions, and for the second one's lane to end.
+    time.sleep(12)
+
+    admin = topic.admin()
+    admin.create_partitions([NewPartitions(topic.name, 2)])[topic.name].result()
+    eventually(lambda: 1 in admin.list_topics(topic.name).topics[topic.name].partitions)
+    topic.send([{"n": n, "lane": 1} for n in range(4)])
+
+    eventually(lambda: set(numbers(tenant)) == {0, 1, 2, 3})
+    tenant.client.delete_event_source_mapping(UUID=uuid)
+
+
 def test_at_timestamp_waits_for_a_time_that_is_yet_to_come(tenant, brokers):
     topic, other = brokers.topic(partitions=1), brokers.topic(partitions=1)
     other.send([{"n": 0}])
@@ -321,23 +339,26 @@ def test_at_timestamp_waits_for_a_time_that_is_yet_to_come(tenant, brokers):
 
 
 @pytest.mark.parametrize("change", ["disable", "delete", "limit", "suspend"])
-def test_a_message_that_is_sent_after_its_mapping_was_stopped_is_not_received(tenant, brokers, change):
-    queue = brokers.queue()
-    uuid = connect(tenant, queue.source)
-    queue.send([{"n": 0}])
-    eventually(queue.is_drained)
+def test_a_message_that_is_sent_after_its_mapping_was_stopped_is_not_received(cluster, brokers, change):
+    def stopped_queue():
+        """None if the call gave up waiting for the dispatcher, as it may on a stalled machine."""
+        tenant, queue = set_up(cluster.new_tenant()), brokers.queue()
+        uuid = connect(tenant, queue.source)
+        queue.send([{"n": 0}])
+        eventually(queue.is_drained)
 
-    began = time.monotonic()
-    if change == "delete":
-        tenant.client.delete_event_source_mapping(UUID=uuid)
-    elif change == "limit":
-        tenant.client.put_function_concurrency(FunctionName="mail", ReservedConcurrentExecutions=0)
-    elif change == "suspend":
-        tenant.cluster.cli("tenant", "suspend", tenant.name)
-    elif tenant.client.update_event_source_mapping(UUID=uuid, Enabled=False)["State"] == "Disabling":
-        eventually(lambda: tenant.client.get_event_source_mapping(UUID=uuid)["State"] == "Disabled")
-    if change != "disable" and time.monotonic() > began + 5:
-        pytest.skip("the machine is so slow that the call gave up waiting for the dispatcher")
+        began = time.monotonic()
+        if change == "delete":
+            tenant.client.delete_event_source_mapping(UUID=uuid)
+        elif change == "limit":
+            tenant.client.put_function_concurrency(FunctionName="mail", ReservedConcurrentExecutions=0)
+        elif change == "suspend":
+            cluster.cli("tenant", "suspend", tenant.name)
+        elif tenant.client.update_event_source_mapping(UUID=uuid, Enabled=False)["State"] == "Disabling":
+            eventually(lambda: tenant.client.get_event_source_mapping(UUID=uuid)["State"] == "Disabled")
+        return queue if change == "disable" or time.monotonic() < began + 5 else None
+
+    queue = eventually(stopped_queue)
     queue.send([{"n": 1}])
 
     receive = partial(queue.sqs.receive_message, QueueUrl=queue.url, AttributeNames=["All"])

@@ -183,15 +183,20 @@ def partition_of(tenant):
 
 
 def test_nor_when_only_the_link_to_its_worker_breaks(cluster, tenant, brokers):
-    topic = brokers.topic(partitions=1)
-    topic.send([{"n": 0}, {"n": 1, "sleep": 4}, {"n": 2}])
-    connect(tenant, topic.source, BatchSize=1)
+    topic, client = brokers.topic(partitions=1), tenant.client
+    topic.send([{"n": 0}, {"n": 1, "sleep": 5}, {"n": 2}])
+    client.update_function_configuration(FunctionName="mail", Timeout=900)
+    client.create_alias(FunctionName="mail", Name="blue", FunctionVersion="$LATEST")
+    uuid = client.create_event_source_mapping(FunctionName="mail:blue", BatchSize=1, **topic.source)["UUID"]
     eventually(lambda: numbers(tenant))
+    # The wait ends with the run, though its alias has gone.
+    client.update_event_source_mapping(UUID=uuid, FunctionName="mail")
+    client.delete_alias(FunctionName="mail", Name="blue")
 
     for index in range(len(cluster.nodes("worker"))):
         with dial(cluster, "worker", index=index) as link:
             host, port = link.getpeername()
-        run("ss", "-tK", "dst", f"{host}:{port}")
+        assert "ESTAB" in run("ss", "-tK", "dst", f"{host}:{port}").stdout
 
     eventually(lambda: 2 in numbers(tenant))
     assert peak(runs(tenant)) == 1

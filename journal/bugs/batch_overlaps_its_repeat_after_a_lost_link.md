@@ -9,6 +9,7 @@ when its dispatcher was killed after the function had been given a reservation, 
 had only those of the function's present pool and partition.
 
 **Fix:** That wait is now in `event_source::deliver`, which every source uses. The owner counts both pools, and the runs that were left behind in another partition.
+At first the question named the run's alias, and a model testing the fix showed that a batch then waited out its whole timeout if that had been deleted.
 
 **Test:** `test_a_batch_does_not_overlap_its_repeat_when_its_dispatcher_is_killed` and `test_nor_when_only_the_link_to_its_worker_breaks` in `tests/test_mapping_progress.py`.
 

@@ -290,6 +290,8 @@ impl crate::Invoker {
         target: &Target,
         time: Instant,
     ) -> Result<u32, InvokeError> {
+        // The count is the function's, and the run's alias or version may have been deleted.
+        let target = &Target { qualifier: None, ..target.clone() };
         let query = Query { target, pass: &AuthContext::default(), seed: 0 };
         let ask = |partition| async move {
             let request = |ticket| {

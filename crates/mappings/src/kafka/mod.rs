@@ -14,7 +14,7 @@ mod lane;
 pub mod records;
 mod sasl;
 
-use std::cell::{Cell, OnceCell, RefCell};
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Instant;
@@ -39,7 +39,7 @@ struct Topic {
     cluster: Cluster,
     /// For partitions that have no committed offset. One that is not among these starts from its stored end, or else
     /// from its oldest record.
-    starts: OnceCell<Offsets>,
+    starts: RefCell<Option<Offsets>>,
     partitions: RefCell<BTreeMap<i32, Progress>>,
     /// The partitions that it had when last asked. One that is made anew may have fewer.
     existing: RefCell<Vec<i32>>,
@@ -66,7 +66,7 @@ pub async fn poll(poller: Rc<Poller>, spec: KafkaTopic) {
     let topic = Rc::new(Topic {
         poller: poller.clone(),
         cluster: Cluster::new(poller.clone(), &spec),
-        starts: OnceCell::new(),
+        starts: RefCell::default(),
         spec,
         partitions: RefCell::default(),
         existing: RefCell::default(),
@@ -106,6 +106,11 @@ impl Topic {
                         .for_each(|progress| progress.must_recommit = true);
                     all = partitions_of(&self.cluster.metadata(&mut coordinator).await?)?;
                     self.existing.replace(all.clone());
+                    // A partition that returns is one of a new topic.
+                    self.starts
+                        .borrow_mut()
+                        .iter_mut()
+                        .for_each(|it| it.retain(|index, _| all.contains(index)));
                     refresh_at = Instant::now() + REFRESH_INTERVAL;
                 }
                 if is_refresh || !self.is_before_start() {
@@ -167,13 +172,13 @@ impl Topic {
         let offsets = coordinator.committed(&self.spec, all).await?;
         if self.is_before_start() {
             new.retain(|(index, _)| offsets.contains_key(index));
-        } else if self.starts.get().is_none() {
-            _ = self.starts.set(self.find_starts(all, &offsets).await?);
+        } else if self.starts.borrow().is_none() {
+            self.starts.replace(Some(self.find_starts(all, &offsets).await?));
         }
         for (index, permit) in new {
             let start = || {
                 Some(Position {
-                    offset: *self.starts.get()?.get(&index)?,
+                    offset: *self.starts.borrow().as_ref()?.get(&index)?,
                     leader_epoch: NONE,
                     last_read: None,
                     first_read: None,
