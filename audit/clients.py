@@ -142,11 +142,13 @@ class Clients:
         """One request, by default to any front-end. `status` is None if no whole answer came.
 
         Nothing of it had left before `departed`. Its answer had reached this machine by `arrived`, and had been read by `done`.
+        `took` is the kernel's own measure of the wait, if there is one.
         """
         frontend = frontend or random.choice(list(self.cluster.frontends))
         sdk = self.sdk(key, frontend)
         answer = dict(frontend=frontend, status=None, error=None, result=None, version=None, request_id=None)
         sockets.request.connected = sockets.request.departed = sockets.request.arrived = None
+        sockets.request.took = None
         reply, sent = {}, time.time()
         try:
             reply = getattr(sdk, operation)(**arguments)
@@ -167,7 +169,7 @@ class Clients:
             answer.update(status=metadata["HTTPStatusCode"], request_id=metadata.get("RequestId"))
         done, seen = time.time(), sockets.request
         times = dict(sent=sent, departed=seen.departed or sent, arrived=seen.arrived or done, done=done)
-        return dict(answer, connected=seen.connected, **times)
+        return dict(answer, connected=seen.connected, took=seen.took, **times)
 
     def read_log(self, function, since, frontend):
         tenant, name = function.split("/")

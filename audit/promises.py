@@ -16,6 +16,7 @@ from .workload import ALIASED, BYSTANDERS, DIARY, EVENTS, PARCELS, POLITE, REBOR
 LEASE_S = TIMEOUT_S + 0.5 + 1.5  # The longest that a run can hold a slot (docs/protocol.md, rule 6).
 OUTAGE_S = 10
 RETURN_S = 0.1  # A run may be stopped this early, for its answer to be back in time.
+LATE_S = 0.05  # The kernel's ticks, and the way to the front-end and back.
 PREWARM_S = 3
 ROUTINE = {"restart", "hand-over", "move tenant", "drain"}
 
@@ -168,11 +169,27 @@ def answered_in_time(record):
         # A connection with no good signature is closed after 20 s, perhaps just as it is used again.
         if call.key in ("forged", "revoked") and call.error == "ConnectionClosedError":
             continue
-        stopped = {"kill", "pause", "restart", "power loss"}
-        yield (
-            call,
-            answered or disturbed(record, call, call.frontend, SLACK_S, stopped) or stale(record, call),
-        )
+        yield call, answered or met_stopped_frontend(record, call) or stale(record, call)
+
+
+@promise
+def deadlines_are_not_stretched(record):
+    """By the kernel's clock, answers at the deadline are late by over 50 ms only at a few moments, as when a core is taken away."""
+    # Calls to URLs and older records have no such measure.
+    at_deadline = [
+        call
+        for call in synchronous(record)
+        if (getattr(call, "took", None) or 0) >= TIMEOUT_S - RETURN_S
+        and not met_stopped_frontend(record, call)
+    ]
+    seconds = {int(call.arrived) for call in at_deadline}
+    late = {int(call.arrived): call.took for call in at_deadline if call.took > TIMEOUT_S + LATE_S}
+    for second in seconds:
+        yield (second, late.get(second)), second not in late or len(late) <= max(3, len(seconds) / 4)
+
+
+def met_stopped_frontend(record, call):
+    return disturbed(record, call, call.frontend, SLACK_S, {"kill", "pause", "restart", "power loss"})
 
 
 @promise

@@ -13,6 +13,7 @@ from botocore import awsrequest
 
 TICK_S = 0.01  # The kernel counts in ticks of at most this long.
 LAST_DATA_RECEIVED = struct.Struct("52xI")  # In `struct tcp_info`: how many milliseconds ago.
+LAST_DATA_SENT_AND_RECEIVED = struct.Struct("44xI4xI")
 
 # Of the request that this thread is making.
 request = threading.local()
@@ -23,6 +24,13 @@ def unread_for(link):
     info = link.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, LAST_DATA_RECEIVED.size)
     [milliseconds] = LAST_DATA_RECEIVED.unpack(info)
     return max(0, milliseconds / 1000 - TICK_S)
+
+
+def round_trip(link: socket.socket) -> float:
+    """The seconds from the last byte that was sent to the last that came, to within a tick."""
+    info = link.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, LAST_DATA_SENT_AND_RECEIVED.size)
+    sent_ms_ago, received_ms_ago = LAST_DATA_SENT_AND_RECEIVED.unpack(info)
+    return (sent_ms_ago - received_ms_ago) / 1000
 
 
 def note_departure() -> None:
@@ -59,6 +67,7 @@ class Pool(awsrequest.AWSHTTPConnectionPool):
             with contextlib.suppress(OSError):
                 waited = unread_for(connection.sock)
                 request.arrived = time.time() - waited
+                request.took = round_trip(connection.sock)
         super()._put_conn(connection)
 
 

@@ -57,7 +57,7 @@ class Story(Record):
         self.ask("stale", DIARY, at=70, connected=59, **CLOSED)
         self.ask("threw", DIARY, at=14, act="fail", error="RuntimeError")
         self.run("threw", f"{DIARY}/1", at=14, step="failed")
-        self.ask("overran", DIARY, at=16, done=20, act="overrun", error="Sandbox.Timedout")
+        self.ask("overran", DIARY, at=16, done=20, act="overrun", error="Sandbox.Timedout", took=3.95)
         held = dict(memory_mb=20, descriptors=50, cgroups=10, disk_mb=1, clients=0, sandboxes=[])
         held.update(node="worker-0", populated=0)
         self.samples += [Fact(phase="before", **held), Fact(phase="after", **held)]
@@ -229,6 +229,10 @@ PLANTED = [
     ("only_snap_start_shares_an_import", lambda s: s.alter_run("b", imported="another")),
     ("only_snap_start_shares_an_import", lambda s: [s.alter_run(run, code=f"{RETRIED}/1") for run in "ab"]),
     ("streams_end_truthfully", lambda s: s.alter_call("broken stream", status=200, error=None)),
+    (
+        "deadlines_are_not_stretched",
+        lambda s: [s.ask(f"{at}", DIARY, at=at, took=4.1) for at in range(10, 14)],
+    ),
     ("streams_end_truthfully", lambda s: s.alter_run("stream", step="failed")),
     ("provisioned_sandboxes_wait", lambda s: s.alter_run("provisioned", age=0.1)),
     ("provisioned_sandboxes_wait", lambda s: setattr(s.endings[-3], "found", ["IN_PROGRESS"])),

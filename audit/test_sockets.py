@@ -20,6 +20,19 @@ def test_the_kernel_says_how_long_bytes_have_lain_unread():
             assert wait_until(lambda: sockets.unread_for(link) > 0.1, 60)
 
 
+def test_it_also_says_how_long_an_answer_took_however_late_that_is_read():
+    with socket.create_server(("127.0.0.1", 0)) as door, socket.create_connection(door.getsockname()) as link:
+        with door.accept()[0] as other_end:
+            began = time.monotonic()
+            link.sendall(b"request")
+            time.sleep(0.2)
+            other_end.sendall(b"answer")
+            link.recv(1)
+            at_most = time.monotonic() - began
+            time.sleep(0.2)
+            assert 0.15 < sockets.round_trip(link) < at_most + 0.05
+
+
 def test_a_call_is_recorded_with_its_connection_its_departure_and_its_arrival(monkeypatch):
     signed, heard = [], []
 

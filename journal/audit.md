@@ -243,3 +243,13 @@ namespaces (190 s) found nothing.
 Judging compared every call with every fault and every change, which an hour would have made a matter of billions.
 Faults are now indexed by minute and changes bisected. A record repeated to 1.45 million calls took 138 s and 3.4 GB,
 at a load average of 120.
+
+## The second of slack
+
+`answered_in_time` allows each answer a second, since the clients are Python threads. A front-end that always answered half a second late would have passed.
+The kernel knows when a socket last sent and last received, so each call now records the difference, which no delay of the client's enters. `deadlines_are_not_stretched` allows that 50 ms.
+
+In one run of seed 172, at a load of 50 to 60, 133 answers came at their deadline, in 38 different seconds. The latest took 4.016 s, for a timeout of 4.
+
+It lets a few seconds have later answers, because [one tenant's fork can keep a core for 135 ms](bugs/busy_worker_hides_a_timeout.md#a-handler-that-stalls-its-own-worker), and P7 assumes that the front-end runs.
+So a single answer can still be up to a second late unnoticed. The long audit and the region's have only the old check.
