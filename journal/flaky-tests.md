@@ -302,3 +302,12 @@ The watcher can't tell its own stall from a pause of the machine, so as root it 
 
 `test_a_reader_that_outlasts_the_timeout_gets_a_broken_response` now also demands that the timeout is the only verdict in the log, and `test_a_sandbox_that_timed_out_is_replaced_before_the_next_invoke_asks` counts inits only once its own sandbox's is in the log.
 `test_a_read_waits_for_a_change_that_is_slow` now waits for the reads that it starts.
+
+## The newest tests, with `--stalls`
+
+The 138 cases that were added or changed last ran once with `--stalls`, at a load of 40 to 70. None that is expected to fail passed, and one failed.
+
+| Test | Cause | Since then |
+|---|---|---|
+| `test_an_event_does_not_start_again_beside_a_run_that_its_dispatcher_has_lost_sight_of` | The worker never dropped the link of a dispatcher that the test had paused, and no log shows a pause. Probably `--stalls` woke it: it signalled the pids of clusters that had ended, and one of those was in the range of the dispatcher's threads. That is not proven | The test is unchanged. `--stalls` checks that a pid is still that node's |
+| The starved owner's | A reader found that it counted bids since the start, so one between two outages passed for one in the second | It demands a bid within the outage. It still sets its scene up to three times, on the nodes' word that they noticed the outage first, and with no stall seen |

@@ -23,10 +23,16 @@ def test_a_starved_owner_keeps_serving_while_etcd_is_down_and_then_hands_its_par
             """A node bids only until it has noticed the outage. If one stall spoils its trial, that takes another outage."""
             eventually(lambda: nodes_that_reach_etcd(cluster) == len(cluster.nodes("placement")))
             with paused(cluster, cluster.nodes("etcd")):
+                before = bids(cluster)
                 starvation.enter_context(starved(cluster, cluster.node(owner)))
-                eventually(lambda: bids(cluster) or not nodes_that_reach_etcd(cluster))
+                eventually(lambda: bids(cluster) > before or not nodes_that_reach_etcd(cluster))
                 load.goes_on()
-                return bids(cluster) or starvation.close()
+                if bids(cluster) > before:
+                    return True
+                starvation.close()
+                time.sleep(
+                    2
+                )  # For so long it still counts as starved, and could lose its partition between two outages.
 
         assert any(bid_is_made_in_an_outage() for _ in range(3))
         eventually(lambda: owners(cluster) not in ([owner], [None]))

@@ -43,6 +43,7 @@ This was not timed on real machines. A cluster on one machine asks no witness, a
 **The rest.** A machine is known by its address. If the witness was frozen too, as when one hypervisor pauses both or containers on one machine have addresses of their own, it shows nothing. Both must also wake cut off from etcd and every other host.
 Whatever set of nodes an owner asks, that set can be frozen with it, unless it is etcd or a majority. That is the third attempt, which costs each lease of a full partition a round to 150 hosts or to etcd.
 A worker's question about private networks waits for no witness. A grant is a lease on the worker's own clock, so one that was frozen with its owner [keeps even its old grants](frozen_machine_exceeds_limit.md) for their term.
+No test shows that: the simulator has no private networks, and no test freezes a real machine.
 
 **Test:** `an_owner_that_is_frozen_with_its_clock_serves_no_old_version` and the three stories after it, in `crates/proof/src/stories/fencing.rs`; `an_owner_that_was_frozen_with_its_machine_vouches_for_no_revoked_key`; `no_seed_on_several_machines_breaks_a_promise`; three clauses in `sabotage`.
 `two_machines_that_are_frozen_and_cut_off_together_serve_no_old_version`, in `known_issues.rs`, is expected to fail. No real clock was frozen, but the lab's faults run with witnesses, since its nodes have addresses of their own.

@@ -22,7 +22,7 @@ def stalling(folder):
 
     def keep_stalling():
         while not done.wait(0.5):
-            pids = [pid for pid in pids_in(folder) if random.random() < 0.12 and may_be_paused(pid)]
+            pids = [it[0] for it in nodes_in(folder) if random.random() < 0.12 and may_be_paused(*it)]
             send(pids, signal.SIGSTOP)
             time.sleep(random.uniform(0.15, 0.3))
             send(pids, signal.SIGCONT)
@@ -36,16 +36,19 @@ def stalling(folder):
         thread.join()
 
 
-def pids_in(folder):
-    nodes = (node for file in folder.glob("*/cluster.json") for node in json.loads(file.read_text())["nodes"])
-    return [node["pid"] for node in nodes if node["role"] in ROLES and "pid" in node]
+def nodes_in(folder):
+    """Each one's pid, and the end of its command line. Those of a cluster that has ended may be others' by now."""
+    for file in folder.glob("*/cluster.json"):
+        for node in json.loads(file.read_text())["nodes"]:
+            if node["role"] in ROLES and "pid" in node:
+                yield node["pid"], f"{node['name']}\0--dir\0{file.parent}\0"
 
 
-def may_be_paused(pid):
+def may_be_paused(pid, arguments):
     """Not while the command that started it still runs: the kernel hangs up on a paused group that is orphaned."""
     with contextlib.suppress(OSError):
         state, parent = Path(f"/proc/{pid}/stat").read_text().rsplit(") ", 1)[1].split()[:2]
-        is_ours = os.environb[b"LANTERNFISH_TEST_DIR"] in Path(f"/proc/{pid}/cmdline").read_bytes()
+        is_ours = arguments.encode() in Path(f"/proc/{pid}/cmdline").read_bytes()
         return is_ours and state != "T" and Path(f"/proc/{parent}/comm").read_text() != "lanternfish\n"
 
 
