@@ -108,10 +108,26 @@ At 29afbeca, with LTO, 16 of the 25 machines finished in two hours, three or fou
 | `pids`, `test_system_calls.py`, `test_stalling.py` | Not run | Passed |
 | `test_bombs.py`, `test_lies.py`, `test_kernel_memory.py` | Not run | Not run |
 
-The failures are not traced. The same tests passed as an ordinary user.
+The same tests passed as an ordinary user.
 
-- `node_imports_behave_in_clones_as_in_fresh_processes`, on Node 22: the case "the loop has not started in the future" was false in one clone.
-- `a_template_that_cannot_be_cloned_says_why`, on Python 3.13 and 3.14: the reason was "it started a process that is still running", which it did not expect.
+At ebcccfbf, six machines finished in 100 minutes, on a host with a load of 40 to 140. No other part was run on that code, and no kernel locked up.
+
+| Part | As root | As an ordinary user |
+|---|---|---|
+| `lifecycle` | Not finished after about 440 tests. The same **3 failed**, and their messages, which come last, were not read | Not run |
+| `test_bombs.py` | 51 passed and **3 failed** | The same |
+| `test_kernel_memory.py` | 60 passed and **3 failed** | 53 passed and **4 failed** |
+| `test_lies.py` | Passed | Passed |
+
+| Failure | Cause | Now |
+|---|---|---|
+| `node_imports_behave...`, on Node 22 | [A clone's clock was behind](bugs/node_clones_loop_starts_in_the_future.md) | Fixed |
+| `a_template_that_cannot_be_cloned_says_why`, on two Pythons | The template was rightly refused, but the reason named Python and not `sleep`. On this kernel `Popen` returns before the child has its new program. With none of our code it did so 5,923 times of 5,943, and on Linux 7.3 never in 1,500 | The test waits for that |
+| `...system_calls_outlast_its_freeze...`, in each kind of sandbox | [This kernel finishes those reads after a kill](bugs/long_calls_outlast_the_freeze.md). The kill itself came in time | Open. That part is expected to fail there |
+| `...pins_pages_with_larger_fragments...`, in each kind | It is expected to fail, and passed, since [this kernel's packets are larger](bugs/disguised_pinned_pages_pass_the_limit.md) | Its fragments show the bug on both kernels |
+| `...none_of_80_000_flocks...`, once | It timed out after 60 s. In the three other clones it took 55 to 57 | Unchanged. The emulator is too slow for it |
+
+With those changes, only these ran again, each once and as root: the first test's four cases about starts on each Node, the second test on three Pythons, the third and fourth in ordinary sandboxes, the tests of locks and of the other fixes to clones, and `units`. Each passed, or failed as it is expected to.
 
 ### Before that
 
