@@ -150,11 +150,11 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 **Open**
 
-- [backup_has_no_logs_or_events](bugs/backup_has_no_logs_or_events.md): Partly open: a backup had no logs, and has no queued events
+- [backup_has_no_logs_or_events](bugs/backup_has_no_logs_or_events.md): A backup had no logs
 - [booking_ignores_memory](bugs/booking_ignores_memory.md): A booking was confirmed with no check of workers' memory
 - [brief_stall_gives_cold_start_or_503](bugs/brief_stall_gives_cold_start_or_503.md): A worker's brief stall gave a cold start beside provisioned sandboxes, and a 503 in place of a 429
 - [busy_worker_hides_a_timeout](bugs/busy_worker_hides_a_timeout.md): A busy worker reported a real timeout as `OutcomeUnknown`
-- [clones_share_their_users_quotas](bugs/clones_share_their_users_quotas.md): One clone can use up its siblings' timers
+- [clones_share_their_users_quotas](bugs/clones_share_their_users_quotas.md): One clone can use up its siblings' timers and pipe buffers
 - [closed_files_locks_stay_counted](bugs/closed_files_locks_stay_counted.md): An open file's locks still counted once it was closed
 - [deploy_puts_java_without_its_jar_live](bugs/deploy_puts_java_without_its_jar_live.md): A Java handler that can't be loaded went live
 - [deploy_refuses_stamped_source](bugs/deploy_refuses_stamped_source.md): A generated TypeScript source that holds the time was always refused
@@ -224,8 +224,10 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [api_connections_use_up_workers_descriptors](bugs/api_connections_use_up_workers_descriptors.md): Connections to the API used up a worker's descriptors
 - [at_timestamp_runs_earlier_records](bugs/at_timestamp_runs_earlier_records.md): `AT_TIMESTAMP` ran earlier records
 - [backlog_over_slow_link_never_drains](bugs/backlog_over_slow_link_never_drains.md): Over a modest link a backlog never drained, or was dead-lettered unrun
+- [backup_has_no_queued_events](bugs/backup_has_no_queued_events.md): A backup had no queued events or dead letters
 - [backup_hides_lost_end_of_a_log](bugs/backup_hides_lost_end_of_a_log.md): A backup did not notice that the bucket had lost the end of a log
 - [backup_of_damaged_record_cannot_be_restored](bugs/backup_of_damaged_record_cannot_be_restored.md): A backup that was reported as saved could not be restored
+- [batch_overlaps_its_repeat_after_a_lost_link](bugs/batch_overlaps_its_repeat_after_a_lost_link.md): A batch still ran beside its repeat after a lost link, a reservation or a move
 - [booking_never_ends_if_alias_is_on_latest](bugs/booking_never_ends_if_alias_is_on_latest.md): A booking's action was tried only once, and only with a published version
 - [brief_slowdown_fails_deploy](bugs/brief_slowdown_fails_deploy.md): A moment of `SlowDown` failed a deploy
 - [brief_sqs_error_reruns_whole_batch](bugs/brief_sqs_error_reruns_whole_batch.md): A brief SQS error made a whole batch run again
@@ -268,6 +270,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [commands_abort_on_full_output](bugs/commands_abort_on_full_output.md): Commands aborted when they could not print
 - [commands_hang_on_paused_frontend](bugs/commands_hang_on_paused_frontend.md): Commands waited for ever on a frozen front-end
 - [compile_cache_breaks_commented_import](bugs/compile_cache_breaks_commented_import.md): `import()` failed in a cached Node module if a comment came before its parenthesis
+- [compiling_ahead_runs_out_of_memory](bugs/compiling_ahead_runs_out_of_memory.md): Compiling ahead took a Node template over its memory
 - [console_faults](bugs/console_faults.md): Seven faults of the console
 - [controls_orderly_restart_fails_changes](bugs/controls_orderly_restart_fails_changes.md): A control node's orderly restart failed the changes under way
 - [core_limit_can_be_lowered](bugs/core_limit_can_be_lowered.md): A function could lower its limit on core dumps
@@ -396,6 +399,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [hog_on_one_worker_gets_siblings_runs_killed](bugs/hog_on_one_worker_gets_siblings_runs_killed.md): A hog on one worker got runs on the machine's other workers killed
 - [hog_on_one_worker_starves_its_siblings](bugs/hog_on_one_worker_starves_its_siblings.md): A hog on one worker got tenants on the machine's other workers refused
 - [hold_down_refuses_cut_off_owners_partition](bugs/hold_down_refuses_cut_off_owners_partition.md): A node that had just lost a partition refused even a cut-off owner's
+- [huge_headers_get_a_reset](bugs/huge_headers_get_a_reset.md): A client with huge headers could get a reset in place of its 431
 - [huge_run_evicts_neighbours_templates](bugs/huge_run_evicts_neighbours_templates.md): One huge run evicted a neighbour's template for a minute
 - [hung_bucket_refuses_everyones_changes](bugs/hung_bucket_refuses_everyones_changes.md): With the bucket hung, dashboards got everybody's changes refused
 - [idle_nats_holds_too_much_memory](bugs/idle_nats_holds_too_much_memory.md): An idle NATS server held more memory than the audit allows
@@ -474,6 +478,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [lost_worker_leaves_no_notice](bugs/lost_worker_leaves_no_notice.md): A worker that was lost while unheard left no notice
 - [lowered_retries_still_retry](bugs/lowered_retries_still_retry.md): An event was retried after its retries had been turned off
 - [machines_oom_kill_is_blamed_on_function](bugs/machines_oom_kill_is_blamed_on_function.md): A kill by the machine was blamed on the function
+- [manager_keeps_its_templates_key](bugs/manager_keeps_its_templates_key.md): With SnapStart, a manager kept its template's key
 - [many_logs_are_cut_below_their_floor](bugs/many_logs_are_cut_below_their_floor.md): With very many tenants, logs were cut below the 256 KiB that they are promised
 - [many_tenants_fill_the_catalog](bugs/many_tenants_fill_the_catalog.md): Enough tenants at their bounds left no room in the catalog
 - [migrations_of_one_zip_overlap](bugs/migrations_of_one_zip_overlap.md): Two control nodes could migrate one zip at once
@@ -501,6 +506,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [node_clone_loads_another_module](bugs/node_clone_loads_another_module.md): A Node clone loaded another file than a fresh process
 - [node_clone_loses_imports_async_store](bugs/node_clone_loses_imports_async_store.md): A Node clone lost its import's `AsyncLocalStorage` store
 - [node_clone_loses_imports_headers_polyfill](bugs/node_clone_loses_imports_headers_polyfill.md): A Node 20 clone lost its import's `Headers`
+- [node_clones_loop_starts_in_the_future](bugs/node_clones_loop_starts_in_the_future.md): A Node clone's loop could start in the future
 - [node_ignores_versioned_layer](bugs/node_ignores_versioned_layer.md): Node ignored a layer's versioned folder
 - [node_internal_extension_hangs](bugs/node_internal_extension_hangs.md): An extension inside Node's own process hung every invoke
 - [node_invoke_starts_on_stale_state](bugs/node_invoke_starts_on_stale_state.md): A Node invoke began before its event loop had caught up
@@ -585,6 +591,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [restarted_frontend_waits_for_etcd](bugs/restarted_frontend_waits_for_etcd.md): A front-end that restarted while etcd was down served nothing
 - [restarted_nats_has_no_companion](bugs/restarted_nats_has_no_companion.md): A NATS node that was restarted could run without its companion
 - [restore_brings_back_revoked_keys](bugs/restore_brings_back_revoked_keys.md): A restore brought back revoked keys
+- [restore_drops_deleted_groups_retention](bugs/restore_drops_deleted_groups_retention.md): A restore dropped the retention of a group that was deleted after the backup
 - [restore_into_other_region_voids_denials](bugs/restore_into_other_region_voids_denials.md): A restore into another region voided roles' denials
 - [restore_refuses_cluster_without_tenants](bugs/restore_refuses_cluster_without_tenants.md): A deleted tenant blocked a restore
 - [restore_replays_old_ticks](bugs/restore_replays_old_ticks.md): A restore ran ticks from before the last hour
@@ -593,6 +600,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [resumed_tenants_tick_is_dropped](bugs/resumed_tenants_tick_is_dropped.md): A resumed tenant's tick was dropped for good
 - [retired_worker_keeps_partition_flapping](bugs/retired_worker_keeps_partition_flapping.md): A retired worker that ran again deposed every owner
 - [retried_delete_gets_404_too_soon](bugs/retried_delete_gets_404_too_soon.md): A repeated deletion got 404 while the function still ran
+- [retried_invoke_is_billed_twice](bugs/retried_invoke_is_billed_twice.md): No double count: 11 invokes were billed for 10 runs
 - [retried_put_brings_back_old_secret](bugs/retried_put_brings_back_old_secret.md): A secret lost versions, and a retry made an old value current
 - [revoked_key_reads_through_cut_off_nodes](bugs/revoked_key_reads_through_cut_off_nodes.md): A revoked key could read logs and dead letters through nodes that were cut off
 - [revoked_operator_key_reads_status](bugs/revoked_operator_key_reads_status.md): An operator's revoked key read the status through nodes that were cut off
@@ -604,6 +612,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [rolling_restart_spreads_etcd_damage](bugs/rolling_restart_spreads_etcd_damage.md): Restarting etcd's members in turn spread the leader's damage to all three
 - [rot_under_the_cache_is_never_mended](bugs/rot_under_the_cache_is_never_mended.md): Damage beneath the page cache was found for ever and never mended
 - [running_code_outgrows_the_disk](bugs/running_code_outgrows_the_disk.md): Code that long runs kept outgrew a disk of twice the cache
+- [running_mapping_skips_start_of_recreated_topic](bugs/running_mapping_skips_start_of_recreated_topic.md): An enabled mapping skipped the start of a topic that was made anew
 - [running_store_drops_events_unnoticed](bugs/running_store_drops_events_unnoticed.md): A running store dropped events, and nobody noticed
 - [rust_deploy_ships_another_projects_program](bugs/rust_deploy_ships_another_projects_program.md): A Rust deploy put another project's program live
 - [rust_deploy_ships_stale_build](bugs/rust_deploy_ships_stale_build.md): A Rust deploy shipped the build before it
@@ -616,7 +625,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [saved_revocation_is_called_unchanged](bugs/saved_revocation_is_called_unchanged.md): A revocation that was saved could be answered "nothing was changed"
 - [scheduled_actions_stop_every_control_node](bugs/scheduled_actions_stop_every_control_node.md): One tenant's far-off crons stopped every control node
 - [second_restore_drops_usage](bugs/second_restore_drops_usage.md): A restore reported success without the backup's history
-- [second_restore_leaves_logs_out](bugs/second_restore_leaves_logs_out.md): A second backup that was restored into the same bucket left its logs out
+- [second_restore_leaves_logs_out](bugs/second_restore_leaves_logs_out.md): A restore left a backup's lines out of a bucket that had logs of its own
 - [secret_key_is_all_zeroes](bugs/secret_key_is_all_zeroes.md): Python clones got zeroes in place of random values
 - [setting_frees_limited_keys_code](bugs/setting_frees_limited_keys_code.md): A change of settings freed a limited key's code
 - [shared_folder_adopts_strangers_key](bugs/shared_folder_adopts_strangers_key.md): A key that a stranger planted became the operator's
@@ -625,11 +634,13 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [shutting_out_workers_stops_partition_for_good](bugs/shutting_out_workers_stops_partition_for_good.md): Shutting a machine out stopped a partition
 - [signal_ends_wait_for_lock](bugs/signal_ends_wait_for_lock.md): A signal ended a wait for a lock in spite of `SA_RESTART`
 - [signal_interrupts_flock](bugs/signal_interrupts_flock.md): A signal could interrupt a `flock` that does not wait
+- [signal_interrupts_prctl_in_clones](bugs/signal_interrupts_prctl_in_clones.md): In a clone, a signal interrupted `prctl`
 - [simulator_seeds](bugs/simulator_seeds.md): Six seeds of the simulator failed
 - [sleeping_runs_keep_neighbours_code_out](bugs/sleeping_runs_keep_neighbours_code_out.md): Sleeping runs kept a neighbour from loading code
 - [sleeping_runs_take_neighbours_cpu](bugs/sleeping_runs_take_neighbours_cpu.md): Runs that only slept took a neighbour's CPU
 - [slow_cgroup_lock_kills_every_sandbox](bugs/slow_cgroup_lock_kills_every_sandbox.md): One timeout behind a busy cgroup lock killed every sandbox
 - [slow_clock_expires_fresh_event](bugs/slow_clock_expires_fresh_event.md): A front-end's slow clock made a fresh event expire
+- [slow_fifo_batch_is_dead_lettered](bugs/slow_fifo_batch_is_dead_lettered.md): A FIFO batch that was slow to arrive was dead-lettered without a run
 - [slow_payload_loses_its_lease](bugs/slow_payload_loses_its_lease.md): An invoke whose payload took over 2 s to reach its worker never ran
 - [slow_pull_keeps_old_keys_limits](bugs/slow_pull_keeps_old_keys_limits.md): The tenant's image kept a limited key's bounds after a slow pull
 - [slow_restore_loses_code](bugs/slow_restore_loses_code.md): A slow restore reported success with code missing
@@ -715,6 +726,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [upgrade_refuses_plain_http_and_succeeds](bugs/upgrade_refuses_plain_http_and_succeeds.md): An upgrade shut out every client of plain HTTP
 - [upgraded_sandbox_writes_to_wrong_log_group](bugs/upgraded_sandbox_writes_to_wrong_log_group.md): Sandboxes that were started during an upgrade wrote to the wrong log group
 - [upload_fails_on_busy_bucket](bugs/upload_fails_on_busy_bucket.md): An upload failed on a busy bucket, and waited long for a hung one
+- [url_503_was_not_logged_or_counted](bugs/url_503_was_not_logged_or_counted.md): A function URL's 503 for changed settings was neither logged nor counted
 - [url_body_sent_as_json_text](bugs/url_body_sent_as_json_text.md): A URL sent a result's JSON text as its body
 - [url_response_headers_bloat_frontend](bugs/url_response_headers_bloat_frontend.md): A URL's 16 KB of headers could become 15 MB, uncharged
 - [vacated_cgroups_outlast_the_load](bugs/vacated_cgroups_outlast_the_load.md): Vacated cgroups outlasted the load by minutes
@@ -726,6 +738,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [woken_dispatcher_ignores_answer](bugs/woken_dispatcher_ignores_answer.md): A dispatcher that woke after a run's deadline ignored the answer that was waiting
 - [worker_crashes_node_clone](bugs/worker_crashes_node_clone.md): Starting a Worker could crash or hang a Node 24 clone
 - [worker_restarts_stop_partition_while_etcd_is_down](bugs/worker_restarts_stop_partition_while_etcd_is_down.md): With etcd down, two workers' restarts in turn stopped their partition
+- [worker_taints_debians_kernel](bugs/worker_taints_debians_kernel.md): A root worker taints Debian's kernel
 - [worker_without_stores_starts_replaced_runtime](bugs/worker_without_stores_starts_replaced_runtime.md): A worker that came back while the stores were down started a replaced runtime
 - [worker_without_stores_stops_cold_starts](bugs/worker_without_stores_stops_cold_starts.md): One worker that reached no store failed every cold start
 - [workers_pause_in_cold_start_is_blamed_on_function](bugs/workers_pause_in_cold_start_is_blamed_on_function.md): A worker's pause during a cold start was reported as the function's timeout

@@ -5,6 +5,7 @@ import http.client
 import json
 import select
 import signal
+import socket
 import ssl
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -55,6 +56,13 @@ def test_huge_headers_are_refused(cluster, tenant):
     client = Http2(dial(cluster.endpoints[0]))
     padded = tenant.sign("GET", "/2015-03-31/functions", headers={"X-Pad": "x" * 40_000})
     assert client.finish(client.start(padded)).status == 431
+
+
+def test_a_client_that_is_still_sending_them_is_not_reset(cluster):
+    with dial(cluster.endpoints[0]) as connection:
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 16)
+        connection.sendall(b"GET / HTTP/1.1\r\nX-Pad: " + b"x" * 2 * MB)
+        assert connection.recv(100).startswith(b"HTTP/1.1 431")
 
 
 def test_huge_headers_are_refused_on_a_connection_whose_buffer_has_grown(cluster, tenant):

@@ -16,6 +16,7 @@ use wire::Tasks;
 
 use crate::admission::connections::Connection;
 use crate::admission::reads::ScheduledSocket;
+use crate::admission::refusal::linger;
 use crate::admission::requests::RequestGuard;
 use crate::body::{Download, Incoming};
 use crate::gateway::Gateway;
@@ -80,8 +81,12 @@ impl Protocols {
                 response
             })
         });
-        let server = self.http1.serve_connection(TokioIo::new(socket), service);
-        serve(pin!(server), |server| server.graceful_shutdown(), connection).await?.map_err(io::Error::other)
+        let server = self.http1.serve_connection(TokioIo::new(&mut socket), service);
+        let ended = serve(pin!(server), |server| server.graceful_shutdown(), connection).await?;
+        if ended.as_ref().is_err_and(hyper::Error::is_parse) {
+            linger(socket).await?;
+        }
+        ended.map_err(io::Error::other)
     }
 
     fn start_stream(

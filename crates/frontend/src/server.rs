@@ -57,7 +57,7 @@ pub async fn serve(gateway: Rc<Gateway>, mut arrivals: AcceptQueue, max_connecti
             open.increment(1);
             let served = async {
                 if is_refused {
-                    linger(socket).await
+                    linger(tokio::net::TcpStream::from_std(socket)?).await
                 } else {
                     greet(socket, &http, &gateway, &connection).await
                 }

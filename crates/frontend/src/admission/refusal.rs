@@ -3,7 +3,7 @@
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpStream};
 
-use tokio::io::{AsyncReadExt, copy, sink};
+use tokio::io::{AsyncRead, AsyncReadExt, copy, sink};
 
 use super::count_shed;
 use super::reads::HTTP2_START;
@@ -32,8 +32,8 @@ pub fn refuse(mut socket: &TcpStream) -> bool {
 
 /// Discards what a refused client still sends, until it closes. Closing first would answer those bytes with a reset,
 /// which the client may see before the refusal (RFC 9112, section 9.6).
-pub async fn linger(socket: TcpStream) -> io::Result<()> {
-    let mut rest = tokio::net::TcpStream::from_std(socket)?.take(MAX_LINGER_BYTES);
+pub async fn linger(socket: impl AsyncRead + Unpin) -> io::Result<()> {
+    let mut rest = socket.take(MAX_LINGER_BYTES);
     read_timeout(LINGER_TIMEOUT, copy(&mut rest, &mut sink())).await.map(drop)
 }
 
@@ -87,7 +87,7 @@ mod tests {
             io::read_to_string(client)
         });
 
-        _ = linger(socket).await;
+        _ = linger(tokio::net::TcpStream::from_std(socket).unwrap()).await;
 
         assert!(upload.await.unwrap().unwrap().starts_with("HTTP/1.1 503 "));
     }
