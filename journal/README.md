@@ -159,6 +159,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [deploy_puts_java_without_its_jar_live](bugs/deploy_puts_java_without_its_jar_live.md): A Java handler that can't be loaded went live
 - [deploy_refuses_stamped_source](bugs/deploy_refuses_stamped_source.md): A generated TypeScript source that holds the time was always refused
 - [devices_are_shared_without_root](bugs/devices_are_shared_without_root.md): Without root, a lock on a device reaches other tenants
+- [disabled_mapping_polls_on](bugs/disabled_mapping_polls_on.md): A mapping polled for a moment after it was disabled
 - [disguised_pinned_pages_pass_the_limit](bugs/disguised_pinned_pages_pass_the_limit.md): Pinned TCP pages that look like traffic pass a function's limit
 - [fetched_seed_repeats_in_clones](bugs/fetched_seed_repeats_in_clones.md): A seed that can't be told from a setting repeats in clones
 - [frozen_machine_exceeds_limit](bugs/frozen_machine_exceeds_limit.md): A machine that is frozen with its clock can take a function over its limit
@@ -190,11 +191,13 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [refusals_take_no_turns](bugs/refusals_take_no_turns.md): Refusing one tenant on thousands of connections can fail others
 - [restarted_worker_waits_for_etcd](bugs/restarted_worker_waits_for_etcd.md): A worker that restarts while etcd is down is not admitted
 - [run_begins_after_its_caller_was_answered](bugs/run_begins_after_its_caller_was_answered.md): A run began seconds after its caller was answered
+- [running_mapping_skips_start_of_recreated_topic](bugs/running_mapping_skips_start_of_recreated_topic.md): An enabled mapping skipped the start of a topic that was made anew
 - [script_sets_cookies_for_other_urls](bugs/script_sets_cookies_for_other_urls.md): A script on one tenant's URL can set cookies for another's
 - [several_hogs_leave_little_disk](bugs/several_hogs_leave_little_disk.md): Several tenants' long runs can leave a neighbour less than its share of the disk for code
 - [shared_connection_shares_its_queue](bugs/shared_connection_shares_its_queue.md): Tenants on one HTTP/2 connection share its queue
 - [signal_interrupts_static_programs](bugs/signal_interrupts_static_programs.md): In a static program, a signal can interrupt a call that does not wait
 - [signed_request_can_be_replayed](bugs/signed_request_can_be_replayed.md): A signed request can be replayed for five minutes
+- [slow_fifo_batch_is_dead_lettered](bugs/slow_fifo_batch_is_dead_lettered.md): A FIFO batch that was slow to arrive was dead-lettered without a run
 - [slow_starts_refuse_buyers](bugs/slow_starts_refuse_buyers.md): On slow cores, a hostile neighbour makes a sale refuse buyers
 - [small_differences_of_clones](bugs/small_differences_of_clones.md): Small differences between clones and fresh processes
 - [starved_machine_fails_invokes](bugs/starved_machine_fails_invokes.md): On a starved machine, invokes fail and answers come late
@@ -208,8 +211,10 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [typescript_module_imports_run_out_of_order](bugs/typescript_module_imports_run_out_of_order.md): A TypeScript ES project's packages ran before the modules that it imports first
 - [unknown_role_may_invoke_everything](bugs/unknown_role_may_invoke_everything.md): A mistyped role gave more rights than the right one
 - [unsent_lines_go_with_their_worker](bugs/unsent_lines_go_with_their_worker.md): A worker that lost its disk lost its unsent lines
+- [upload_fails_on_busy_bucket](bugs/upload_fails_on_busy_bucket.md): An upload failed on a busy bucket, and waited long for a hung one
 - [url_is_public_without_permission](bugs/url_is_public_without_permission.md): A URL with `NONE` was public without the permission that Lambda needs
 - [vanished_host_holds_its_slots](bugs/vanished_host_holds_its_slots.md): A vanished host holds its slots until their timeouts
+- [worker_taints_debians_kernel](bugs/worker_taints_debians_kernel.md): A root worker taints Debian's kernel
 
 **Fixed, or found to be no bug**
 
@@ -327,7 +332,6 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [destination_right_is_checked_only_when_set](bugs/destination_right_is_checked_only_when_set.md): The right to a destination was checked only when it was set
 - [destinations_record_omits_large_payloads](bugs/destinations_record_omits_large_payloads.md): A destination's record left out a payload of over 1 MiB
 - [device_locks_shared_between_sandboxes](bugs/device_locks_shared_between_sandboxes.md): Write locks on devices were shared between sandboxes
-- [disabled_mapping_polls_on](bugs/disabled_mapping_polls_on.md): A mapping polled for a moment after it was disabled
 - [disabled_mapping_undoes_offset_reset](bugs/disabled_mapping_undoes_offset_reset.md): A stopped mapping's last run undid a reset, or overlapped its successor
 - [dotted_filter_deletes_every_message](bugs/dotted_filter_deletes_every_message.md): A filter with a dotted name deleted every message
 - [down_kills_runs_and_stops_nothing](bugs/down_kills_runs_and_stops_nothing.md): `down` killed runs, stopped nothing, and exited 0
@@ -612,7 +616,6 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [rolling_restart_spreads_etcd_damage](bugs/rolling_restart_spreads_etcd_damage.md): Restarting etcd's members in turn spread the leader's damage to all three
 - [rot_under_the_cache_is_never_mended](bugs/rot_under_the_cache_is_never_mended.md): Damage beneath the page cache was found for ever and never mended
 - [running_code_outgrows_the_disk](bugs/running_code_outgrows_the_disk.md): Code that long runs kept outgrew a disk of twice the cache
-- [running_mapping_skips_start_of_recreated_topic](bugs/running_mapping_skips_start_of_recreated_topic.md): An enabled mapping skipped the start of a topic that was made anew
 - [running_store_drops_events_unnoticed](bugs/running_store_drops_events_unnoticed.md): A running store dropped events, and nobody noticed
 - [rust_deploy_ships_another_projects_program](bugs/rust_deploy_ships_another_projects_program.md): A Rust deploy put another project's program live
 - [rust_deploy_ships_stale_build](bugs/rust_deploy_ships_stale_build.md): A Rust deploy shipped the build before it
@@ -640,7 +643,6 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [sleeping_runs_take_neighbours_cpu](bugs/sleeping_runs_take_neighbours_cpu.md): Runs that only slept took a neighbour's CPU
 - [slow_cgroup_lock_kills_every_sandbox](bugs/slow_cgroup_lock_kills_every_sandbox.md): One timeout behind a busy cgroup lock killed every sandbox
 - [slow_clock_expires_fresh_event](bugs/slow_clock_expires_fresh_event.md): A front-end's slow clock made a fresh event expire
-- [slow_fifo_batch_is_dead_lettered](bugs/slow_fifo_batch_is_dead_lettered.md): A FIFO batch that was slow to arrive was dead-lettered without a run
 - [slow_payload_loses_its_lease](bugs/slow_payload_loses_its_lease.md): An invoke whose payload took over 2 s to reach its worker never ran
 - [slow_pull_keeps_old_keys_limits](bugs/slow_pull_keeps_old_keys_limits.md): The tenant's image kept a limited key's bounds after a slow pull
 - [slow_restore_loses_code](bugs/slow_restore_loses_code.md): A slow restore reported success with code missing
@@ -725,7 +727,6 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [upgrade_cannot_open_cluster_folder](bugs/upgrade_cannot_open_cluster_folder.md): A folder from 7415300 could not be opened
 - [upgrade_refuses_plain_http_and_succeeds](bugs/upgrade_refuses_plain_http_and_succeeds.md): An upgrade shut out every client of plain HTTP
 - [upgraded_sandbox_writes_to_wrong_log_group](bugs/upgraded_sandbox_writes_to_wrong_log_group.md): Sandboxes that were started during an upgrade wrote to the wrong log group
-- [upload_fails_on_busy_bucket](bugs/upload_fails_on_busy_bucket.md): An upload failed on a busy bucket, and waited long for a hung one
 - [url_503_was_not_logged_or_counted](bugs/url_503_was_not_logged_or_counted.md): A function URL's 503 for changed settings was neither logged nor counted
 - [url_body_sent_as_json_text](bugs/url_body_sent_as_json_text.md): A URL sent a result's JSON text as its body
 - [url_response_headers_bloat_frontend](bugs/url_response_headers_bloat_frontend.md): A URL's 16 KB of headers could become 15 MB, uncharged
@@ -738,7 +739,6 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [woken_dispatcher_ignores_answer](bugs/woken_dispatcher_ignores_answer.md): A dispatcher that woke after a run's deadline ignored the answer that was waiting
 - [worker_crashes_node_clone](bugs/worker_crashes_node_clone.md): Starting a Worker could crash or hang a Node 24 clone
 - [worker_restarts_stop_partition_while_etcd_is_down](bugs/worker_restarts_stop_partition_while_etcd_is_down.md): With etcd down, two workers' restarts in turn stopped their partition
-- [worker_taints_debians_kernel](bugs/worker_taints_debians_kernel.md): A root worker taints Debian's kernel
 - [worker_without_stores_starts_replaced_runtime](bugs/worker_without_stores_starts_replaced_runtime.md): A worker that came back while the stores were down started a replaced runtime
 - [worker_without_stores_stops_cold_starts](bugs/worker_without_stores_stops_cold_starts.md): One worker that reached no store failed every cold start
 - [workers_pause_in_cold_start_is_blamed_on_function](bugs/workers_pause_in_cold_start_is_blamed_on_function.md): A worker's pause during a cold start was reported as the function's timeout

@@ -12,7 +12,30 @@ The second has the fixes to clones and invokes, but not those that followed from
 No run failed a buyer or a bystander, or had a violation. The differences are within the spread. The first pair ran on a new machine, and its host kept the second of them waiting for 30 s.
 
 The two sales reached at most 4,029 runs. Those that had [refused buyers](open-files.md) reached 4,389, in a longer run, so this is not yet proof that they are mended.
-Fastify, the hostile sale, the alias move and the warm path were not measured. A Node clone that uses `fetch` or TLS now loads them itself, which these sales may not show.
+Fastify, the hostile sale, the alias move and the warm path were not measured then. A Node clone that uses `fetch` or TLS now loads them itself, which these sales may not show.
+
+## At the end
+
+4340c6d8 and 854b6e72 ran in turn, three times each, on such a machine, with no warm-up. The later commits change backups, mappings and the refusal of a malformed request.
+
+| | At 4340c6d8 | At 854b6e72 |
+|---|---|---|
+| Buyers' p99, ms: `onsale --checkout python --stretch 0.2` | 23, 13, 12 | 25, 12, 11 |
+| With `--checkout node` | 27, 25, 33 | 46, 55, 23 |
+| With `--checkout fastify --scale 0.05` | 203, 152, 139 | 120, 142, 101 |
+| Bystanders' p99 in those: Python | 16, 7.3, 6.7 | 18, 6.9, 6.2 |
+| Node | 7.4, 6.9, 11 | 16, 24, 6.6 |
+| Fastify | 8.7, 7.5, 7.5 | 8.0, 9.3, 6.6 |
+| `warm --cases python --stretch 0.3`: CPU of an invoke at peak, µs | 251, 228, 230 | 223, 223, 236 |
+| Its peak, in thousands a second | 31.3, 35.1, 34.7 | 34.3, 35.2, 32.8 |
+| A serial invoke's p50, µs | 636, 525, 531 | 610, 591, 578 |
+| Its CPU, µs | 1,153, 878, 896 | 1,124, 1,037, 1,065 |
+| CPU that the host kept from the machine, s, over all four commands | 4, 8, 16 | 30, 29, 2 |
+
+No run failed an invoke or had a violation. **Node's sale missed its target of 40 ms in two runs of three.** The host kept the most CPU from those two, but that is known only for the whole run, so it may be a real cost.
+By medians, a serial invoke takes 11% longer and 19% more CPU, though 4340c6d8's first run was the slowest of all. The rest is within the spread.
+
+A Node import shares less: it forks where `process` was last used before its first effect. One of the audit's, which computes between the two, shared 588 ms and now shares 10.
 
 ## Small sales on a busy machine
 
@@ -48,3 +71,4 @@ At ebcccfbf, also once each, the Python sale reached 2,077 runs with a p99 of 9 
 | [Added machines](bugs/added_machine_is_open_to_functions.md) | A question to the worker for each outbound connection |
 | [Disabled mappings](bugs/disabled_mapping_polls_on.md) | A question to the owner for each batch |
 | [Names in Node's clones](bugs/small_differences_of_clones.md) | About 1 s of CPU for each Fastify template |
+| [Backups](bugs/backup_has_no_queued_events.md) | They copy logs and queued events |

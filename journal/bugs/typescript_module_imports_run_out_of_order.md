@@ -28,6 +28,8 @@ A refusal would stop most projects with a cycle, which nearly always work: nothi
 | A module did not even wait for one that it imports, since esbuild drops an import of a part whose names are not used | `after_its_own_imports_await`, `after_a_packages_await` |
 | A module's `import()` of itself threw | `importing_itself` |
 
+Ending it earlier has a price, which another model showed: a package that comes after such a module loads too early again, as in 0.3.0, where the longer split had been right.
+
 After those fixes its author ran 226 more random projects. None was worse than with 0.3.0: 124 behaved as on Node, 99 ran in another order or loaded a package early, as above,
 and three with a top-level `await` and an `import()` failed their trial, as they fail to start with 0.3.0.
 
