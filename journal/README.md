@@ -153,6 +153,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [backup_has_no_logs_or_events](bugs/backup_has_no_logs_or_events.md): A backup had no logs
 - [booking_ignores_memory](bugs/booking_ignores_memory.md): A booking was confirmed with no check of workers' memory
 - [brief_stall_gives_cold_start_or_503](bugs/brief_stall_gives_cold_start_or_503.md): A worker's brief stall gave a cold start beside provisioned sandboxes, and a 503 in place of a 429
+- [bundle_rewrote_a_string](bugs/bundle_rewrote_a_string.md): A TypeScript string that held ` __name(` was rewritten
 - [busy_worker_hides_a_timeout](bugs/busy_worker_hides_a_timeout.md): A busy worker reported a real timeout as `OutcomeUnknown`
 - [clones_share_their_users_quotas](bugs/clones_share_their_users_quotas.md): One clone can use up its siblings' timers and pipe buffers
 - [closed_files_locks_stay_counted](bugs/closed_files_locks_stay_counted.md): An open file's locks still counted once it was closed
@@ -164,6 +165,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [fetched_seed_repeats_in_clones](bugs/fetched_seed_repeats_in_clones.md): A seed that can't be told from a setting repeats in clones
 - [frozen_machine_exceeds_limit](bugs/frozen_machine_exceeds_limit.md): A machine that is frozen with its clock can take a function over its limit
 - [frozen_owner_serves_old_configuration](bugs/frozen_owner_serves_old_configuration.md): An owner that is frozen with its clock can answer from old configuration
+- [ignoring_a_packages_folder_emptied_the_package](bugs/ignoring_a_packages_folder_emptied_the_package.md): Ignoring a Python package's folder emptied the package, and two ignored files still got through
 - [install_scripts_lack_hidden_files](bugs/install_scripts_lack_hidden_files.md): A project's install script can't run a hidden file
 - [kafka_record_holds_up_its_partition](bugs/kafka_record_holds_up_its_partition.md): A Kafka record that was too large for an invoke held up its partition
 - [kernel_locks_are_shared](bugs/kernel_locks_are_shared.md): A tenant can slow others' starts through the kernel's locks
@@ -238,7 +240,6 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [brief_sqs_error_reruns_whole_batch](bugs/brief_sqs_error_reruns_whole_batch.md): A brief SQS error made a whole batch run again
 - [brokers_old_disk_skips_new_records](bugs/brokers_old_disk_skips_new_records.md): New records were skipped after a partition's log was replaced
 - [bulk_edit_outgrows_a_transaction](bugs/bulk_edit_outgrows_a_transaction.md): Attaching bytecode, or activating versions, could outgrow a transaction
-- [bundle_rewrote_a_string](bugs/bundle_rewrote_a_string.md): A TypeScript string that held ` __name(` was rewritten
 - [burst_on_full_worker_loses_runs](bugs/burst_on_full_worker_loses_runs.md): A burst of cold starts lost runs on a worker that was full of idle sandboxes
 - [busy_mappings_dead_letter_unrun_messages](bugs/busy_mappings_dead_letter_unrun_messages.md): Beside an account's busy topics, its SQS messages were dead-lettered unrun
 - [busy_sandboxes_starve_their_tenants_next](bugs/busy_sandboxes_starve_their_tenants_next.md): A tenant's busy sandboxes starved the building of its next
@@ -411,7 +412,6 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [idle_sandboxes_burn_cpu](bugs/idle_sandboxes_burn_cpu.md): A frozen sandbox kept the kernel sending probes
 - [idle_template_init_burns_cpu](bugs/idle_template_init_burns_cpu.md): An idle template kept its init busy
 - [idle_vanished_host_blocks_next_owner](bugs/idle_vanished_host_blocks_next_owner.md): A host that vanished without runs was charged by the next owner
-- [ignoring_a_packages_folder_emptied_the_package](bugs/ignoring_a_packages_folder_emptied_the_package.md): Ignoring a Python package's folder emptied the package, and two ignored files still got through
 - [image_loses_linked_folders](bugs/image_loses_linked_folders.md): An image silently lost a linked `/etc` or `/opt/extensions`, and sparse files
 - [image_without_its_workdir_never_starts](bugs/image_without_its_workdir_never_starts.md): An image whose layers lack its `WORKDIR` never started
 - [indirect_clock_seeds_repeat](bugs/indirect_clock_seeds_repeat.md): A seed from something that follows the clock repeated in clones

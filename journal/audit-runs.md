@@ -494,3 +494,25 @@ The rest were known issues, or faults of the checker, which its author mended be
 Those four computed between a use of `process` and their first effect, which clones [now repeat](bugs/small_differences_of_clones.md). So the audit's other checks had met no shared computing there.
 Its import now computes first. **That is an easier workload,** though no check changed. Two models that had not made the change agreed that no promise was broken, and that the cost should be [on record](costs-of-fixes.md#at-the-end).
 One of them also agreed with the two checks that stay eased, above.
+
+## After the last fix
+
+These ran on a lightly optimized build of 5cd45507, beside each other, a build, an upgrade and the scripts. That starved the first of them. **None of the broken checks was traced.**
+
+The record had seeds 1101 to 1105: 60,376 calls and 118 faults. Its 85 checks reached 214 of the 334 promises, and each caught a planted fault.
+None found lost data, a passed limit, a stale version, a false success or a second run. 13 checks broke.
+
+| Seed | Load, up to | Broken |
+|---|---|---|
+| 1101 | 95 | One late answer of 9,819 |
+| 1102 | 191 | **173 of 6,980 runs began late (P12).** Late answers of a paused front-end, 14 slow changes, and 3 failures that were not logged |
+| 1103 | 45 | One late change of owner, and two idle sandboxes that stayed |
+| 1104, a worker at its memory limit | | Six checks: 8 neighbours' invokes failed, 12 events had extra attempts, 2 were short of time, 4 figures of usage differed, and 12 refusals were late |
+| 1105, full seats | | None |
+
+| Audit, seed 40102 | Result |
+|---|---|
+| tenants | All 35 held |
+| short, as the load passed 100 | **5 broken:** answers up to 4 s late, 7,282 failed invokes, 35 missing second runs, and Garage's slow repair. 41 held |
+
+Of 112 scripts of this release's bugs, 107 held. Four use plain HTTP to another machine, which is now refused, and one needs a build of 0.2.0.

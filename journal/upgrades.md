@@ -55,3 +55,6 @@ invokes can therefore stop a rollout, which goes on when it is run again. An idl
 
 `lanternfish-lab run upgrade --from` a build of 4340c6d8 ran once, with seed 223307777, on a lightly optimized build of 8e5e4885 and a small change to the expiry of logs. An upgrade, a rollback and a second upgrade took 53 to 61 s each.
 None of 255,566 invokes failed, none of 32,349 events was lost, and the longest wait was 209 ms.
+
+At 5cd45507, with seed 986659746, the upgrade and the rollback failed no invoke, and **the second upgrade failed 1,626** of the run's 378,185. The lab found no violation.
+The machine's load passed 100 at about that time, from other checks, but the failures were not traced.

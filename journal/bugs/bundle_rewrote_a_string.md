@@ -11,3 +11,5 @@
 **Test:** `test_deploy_layouts.py::test_typescript_keeps_a_string_that_looks_like_a_call_of_esbuilds_helper`.
 
 **Cost:** In such a project, a function that is sent as text lacks the helper, as with plain esbuild. Each source is read once more.
+
+**Left,** with no attempt: a model testing the fix found that a method named `__name` fails the deploy, which it did not in 0.3.0.

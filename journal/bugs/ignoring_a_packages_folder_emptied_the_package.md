@@ -16,3 +16,5 @@ A build that writes a module only where it is missing packs the ignored copy, wh
 **Test:** `test_deploy_layouts.py::test_a_package_whose_files_are_all_ignored_is_refused`, `test_so_is_one_that_it_writes_elsewhere_though_an_ignored_copy_lies_among_its_sources`, and new cases in the tests of those fixes.
 
 **Cost:** Such a project must write `/common/`. A package that would have held an ignored file is built twice.
+
+**Left,** with no attempt: a build that copies a module from a second ignored file ships it, as 0.3.0 did.
