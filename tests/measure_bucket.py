@@ -14,7 +14,7 @@ from threading import Event
 
 import pytest
 from botocore.exceptions import ClientError
-from harness import ROOT, at_once, eventually, returning, run
+from harness import BINARY, at_once, eventually, returning, run
 from harness.bucket import bucket_down
 from harness.garage import BUCKET, NODES
 from harness.stores import mount_small_disk
@@ -26,7 +26,7 @@ SECONDS = float(os.environ.get("FAULT_SECONDS", 60))
 
 def test_lab_with_garage(garage):
     setting = garage.flag.removeprefix("--set=")
-    lab = [ROOT / "target/release/lanternfish-lab", "run", *os.environ["LAB"].split(), "--set", setting]
+    lab = [BINARY.with_name("lanternfish-lab"), "run", *os.environ["LAB"].split(), "--set", setting]
     subprocess.run(lab, check=True)
 
 

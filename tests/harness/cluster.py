@@ -38,7 +38,7 @@ class Cluster:
         """The lab takes the same commands, and starts workers whose sandboxes are `simulated`."""
         self.binary = binary or self.binary
         if simulated:
-            self.binary = ROOT / "target/release/lanternfish-lab"
+            self.binary = BINARY.with_name("lanternfish-lab")
         self.cli("up", "--port", 0, "--detach", *flags, **options)
         return self
 

@@ -11,6 +11,7 @@ mod images;
 pub mod layout;
 mod log_heads;
 mod mirror;
+mod older_cluster;
 mod pages;
 mod saved_catalog;
 pub mod seal;

@@ -72,6 +72,7 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
     let code = CodeStore::connect(&config)?;
     let bucket = code.bucket()?.clone();
     let mirror = Mirror::start(&config).await?;
+    mirror.until_version_is_spoken(&config).await?;
     let dispatchers = Bus::connect(&config)?;
     let store_clock = dispatchers.follow_clock();
     let owners = owners::Owners::link(&config.topology, &identity);

@@ -8,8 +8,8 @@ use anyhow::Context;
 use function_logs::AskOwners;
 use futures::future::BoxFuture;
 use model::{
-    Epoch, FunctionId, HostId, NodeConfig, PartitionId, PlacementId, ProtocolVersion, Revision, Role, Seen,
-    TenantId, TenantMetrics, Topology, VersionId,
+    Epoch, FunctionId, HostId, NodeConfig, PartitionId, PlacementId, Revision, Role, Seen, TenantId,
+    TenantMetrics, Topology, VersionId,
 };
 use protocol::{
     AliasMove, Answer, HostLeases, InitCheck, PartitionStatus, PrewarmProgress, Query, TemplateState, Ticket,
@@ -34,7 +34,6 @@ pub async fn confirm_everywhere(config: &NodeConfig, revision: Revision) -> anyh
 
 #[derive(Clone)]
 pub struct Owners {
-    cluster_version: fn() -> ProtocolVersion,
     /// Has a receiver for each link that is up.
     queries: broadcast::Sender<Query>,
     statuses: broadcast::Sender<(PlacementId, Vec<PartitionStatus>)>,
@@ -53,9 +52,8 @@ pub struct Owners {
 struct MoveSubject(VersionId, Option<u64>);
 
 impl Owners {
-    fn unlinked(cluster_version: fn() -> ProtocolVersion) -> Self {
+    fn unlinked() -> Self {
         Self {
-            cluster_version,
             queries: broadcast::Sender::new(4096),
             statuses: broadcast::Sender::new(256),
             counts: broadcast::Sender::new(4096),
@@ -70,7 +68,7 @@ impl Owners {
     }
 
     pub fn link(topology: &Topology, identity: &wire::Identity) -> Self {
-        let owners = Self::unlinked(wire::cluster_version);
+        let owners = Self::unlinked();
         for (node, address) in (0..).map(PlacementId).zip(topology.addresses(Role::Placement)) {
             let (owners, identity) = (owners.clone(), identity.clone());
             tokio::task::spawn_local(async move {
@@ -132,14 +130,9 @@ impl Owners {
     /// Starts some of the sandboxes that an alias's next version needs. Returns whether to ask again.
     pub async fn prewarm(&self, partition: PartitionId, alias_move: AliasMove) -> PrewarmProgress {
         let query = Query::Prewarm { partition, alias_move };
-        self.ask_about(self.move_subject(alias_move.to, alias_move.shifts_at), query, &self.prewarming)
+        self.ask_about(MoveSubject(alias_move.to, alias_move.shifts_at), query, &self.prewarming)
             .await
             .unwrap_or_default()
-    }
-
-    fn move_subject(&self, to: VersionId, shifts_at: Option<u64>) -> MoveSubject {
-        const ECHOED_FROM: ProtocolVersion = ProtocolVersion(11);
-        MoveSubject(to, shifts_at.filter(|_| (self.cluster_version)() >= ECHOED_FROM))
     }
 
     /// Starts a sandbox of a version, unless it has one.
@@ -224,7 +217,7 @@ impl Owners {
                     }
                     Ok(Answer::Initialized { version, sandboxes }) => _ = self.counts.send((version, sandboxes)),
                     Ok(Answer::Template { version, state }) => _ = self.templates.send((version, state)),
-                    Ok(Answer::Prewarm { version, progress, shifts_at }) => _ = self.prewarming.send((self.move_subject(version, shifts_at), progress)),
+                    Ok(Answer::Prewarm { version, progress, shifts_at }) => _ = self.prewarming.send((MoveSubject(version, shifts_at), progress)),
                     Ok(Answer::InitChecked { version, state }) => _ = self.init_checks.send((version, state)),
                     Ok(Answer::Status(partitions)) => _ = self.statuses.send((node, partitions)),
                     Ok(Answer::TenantMetrics(ticket, figures)) => _ = self.figures.send((ticket, figures)),
@@ -277,7 +270,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_move_does_not_take_the_answer_to_another_move_to_its_version() {
-        let (owners, to) = (Owners::unlinked(|| ProtocolVersion(11)), VersionId(7));
+        let (owners, to) = (Owners::unlinked(), VersionId(7));
         let alias_move = AliasMove {
             tenant: TenantId(1),
             function: FunctionId(1),
@@ -289,7 +282,7 @@ mod tests {
         };
         let progress = PrewarmProgress { is_under_way: true, is_large: true };
         let answer =
-            |shifts_at| owners.prewarming.send((owners.move_subject(to, Some(shifts_at)), progress)).unwrap();
+            |shifts_at| owners.prewarming.send((MoveSubject(to, Some(shifts_at)), progress)).unwrap();
         let mut question = pin!(owners.prewarm(PartitionId(0), alias_move));
         assert!(poll!(&mut question).is_pending());
 

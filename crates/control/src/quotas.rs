@@ -13,7 +13,7 @@ use blobs::unused_code_lifetime;
 use bucket::Bucket;
 use catalog::{Change, Mirror};
 use fairness::DynamicThreshold;
-use model::{Account, Catalog, Code, Generations, QuotaUsage, RateUsage, Settings};
+use model::{Account, Catalog, Code, QuotaUsage, RateUsage, Settings};
 use wire::unix_ms;
 
 use crate::catalog_share;
@@ -167,9 +167,7 @@ impl Quotas {
         }
 
         new.tenant.usage = usage;
-        if catalog.version >= Generations::COUNTED_FROM {
-            new.tenant.generations.count(&before, &after);
-        }
+        new.tenant.generations.count(&before, &after);
         change.set_tenant(&new.tenant);
         Ok(Metered { change, delay: for_changes.max(for_bytes) })
     }

@@ -7,7 +7,7 @@ use event_log::{BacklogLimits, Failure, Progress, Record, Slot, Written};
 use event_source::{Delivery, Run, deliver};
 use model::{
     Answer, AuthContext, Cause, Event, EventPolicy, EventTerms, FunctionId, Invocation, InvokeError,
-    PartitionId, ProtocolVersion, Qualifier, Target,
+    PartitionId, Qualifier, Target,
 };
 use tokio::time::{sleep, timeout};
 
@@ -30,7 +30,6 @@ const STORE_RETRY: Duration = Duration::from_secs(1);
 const UNCONFIRMED_POLL: Duration = Duration::from_millis(250);
 /// A dead letter that took over twice its weight would look like garbage, and be compacted for ever.
 const ERROR_BYTES: usize = 512;
-const DESTINATION_RIGHTS_FROM: ProtocolVersion = ProtocolVersion(11);
 
 pub async fn attempt(processor: &ShardProcessor, slot: Slot) -> End {
     let Some(progress) = processor.ledger.borrow().waiting(slot).map(|event| event.progress.clone()) else {
@@ -273,7 +272,6 @@ impl Attempt<'_> {
             return Ok(());
         };
         if let Some(role) = &terms.role
-            && wire::cluster_version() >= DESTINATION_RIGHTS_FROM
             && !self.may_invoke(role, &record.target).await
         {
             metrics::counter!("lanternfish_destination_records_refused_total").increment(1);

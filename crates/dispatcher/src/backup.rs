@@ -16,7 +16,7 @@ use event_log::{
     write_saved,
 };
 use futures::future::join_all;
-use model::{Catalog, Cause, NodeConfig, ProtocolVersion};
+use model::{Catalog, Cause, NodeConfig};
 use tokio::time::timeout;
 
 use crate::ledger::{Ledger, Part};
@@ -81,13 +81,8 @@ impl Stores {
         Ok(())
     }
 
-    /// Writes them in the format of `version`. It can be repeated.
-    pub async fn restore(
-        &mut self,
-        saved: &mut impl BufRead,
-        seal: &Seal,
-        version: ProtocolVersion,
-    ) -> Result<()> {
+    /// It can be repeated.
+    pub async fn restore(&mut self, saved: &mut impl BufRead, seal: &Seal) -> Result<()> {
         // The saved batches' own IDs may have been retired.
         let (writer, mut present) = (Writer::of_new_life(), None::<(Shard, HashSet<_>, u64)>);
         while let Some(records) = read_saved(saved, seal)? {
@@ -116,15 +111,15 @@ impl Stores {
                 }
             }
             if !batches.is_empty() {
-                self.append(shard, &batches, version).await?;
+                self.append(shard, &batches).await?;
             }
         }
         Ok(())
     }
 
-    async fn append(&mut self, shard: Shard, batches: &[Record], version: ProtocolVersion) -> Result<()> {
+    async fn append(&mut self, shard: Shard, batches: &[Record]) -> Result<()> {
         let append = async |(server, replica): (usize, Replica)| {
-            (server, replica.append_and_read_back(Purpose::Add, batches, version).await)
+            (server, replica.append_and_read_back(Purpose::Add, batches).await)
         };
         for (server, written) in join_all(self.open(shard).await.into_iter().map(append)).await {
             self.unless_failed(server, written);

@@ -55,6 +55,7 @@ struct Services {
 
 pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
     let mirror = Mirror::start(&config).await?;
+    mirror.until_version_is_spoken(&config).await?;
     let services = Rc::new(Services {
         etcd: mirror.writer(&config).await?,
         mirror,

@@ -270,8 +270,7 @@ impl ReplicaSync<'_> {
         }
         drop(bodies);
         if !copies.is_empty() {
-            let position =
-                self.replica.append_and_read_back(purpose, &copies, wire::cluster_version()).await?;
+            let position = self.replica.append_and_read_back(purpose, &copies).await?;
             self.enter(Entry { position, records: copies }, Part::History);
         }
         Ok(weight)

@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::Services;
 use crate::processor::ShardProcessor;
-use crate::tuning::{TICK_POLL_INTERVAL, TICK_RETRY_INTERVAL, TICKS_AT_ONCE, TRIGGER_RECORDS_FROM};
+use crate::tuning::{TICK_POLL_INTERVAL, TICK_RETRY_INTERVAL, TICKS_AT_ONCE};
 
 #[derive(Default)]
 pub struct Ticker {
@@ -57,7 +57,7 @@ impl Ticker {
                 let (checkpoint, now) = (processor.ledger.borrow().ticked(), processor.now_ms());
                 let is_first = checkpoint.is_none();
                 // Or the shard's first tick would be lost if it came in a long stop.
-                if is_first && wire::cluster_version() >= TRIGGER_RECORDS_FROM {
+                if is_first {
                     processor.ledger.borrow_mut().note_ticked(Timetable::first_checkpoint(now), [].into());
                 }
                 self.inherited.replace(processor.ledger.borrow().latest_events());
@@ -100,8 +100,7 @@ impl Ticker {
                 timetable.finish(tick);
             }
             if must_note && !timetable.is_empty() {
-                let (checkpoint, lagging) =
-                    timetable.checkpoint(wire::cluster_version() >= TRIGGER_RECORDS_FROM);
+                let (checkpoint, lagging) = timetable.checkpoint();
                 // Ticks of the same time may still be under way, and then there is more to note after them.
                 must_note = !processor.ledger.borrow_mut().note_ticked(checkpoint, lagging);
             }

@@ -14,7 +14,7 @@ use tokio::time::sleep;
 use crate::processor::ShardProcessor;
 use crate::tuning::{
     NOTE_CHECK_INTERVAL, NOTE_STATE_INTERVAL, NOTE_SWEEP_INTERVAL, NOTE_TIME_INTERVAL, NOTE_TIMEOUT,
-    NOTES_AT_ONCE, TRIGGER_RECORDS_FROM,
+    NOTES_AT_ONCE,
 };
 
 #[derive(Default)]
@@ -71,8 +71,7 @@ impl TriggerNotes {
     /// Waits a while, if the tick's note is due to be stored.
     pub async fn until_stored(&self, tick: &Tick, can_be_stored: impl Fn() -> bool) {
         let (trigger, began) = (Trigger::of_tick(tick), Instant::now());
-        while wire::cluster_version() >= TRIGGER_RECORDS_FROM
-            && can_be_stored()
+        while can_be_stored()
             && began.elapsed() < NOTE_TIMEOUT
             && self.entries.borrow().get(&trigger).is_some_and(|entry| entry.is_due(&trigger))
         {
@@ -152,9 +151,7 @@ impl TriggerNotes {
                 *swept_at = Instant::now();
             }
         }
-        if wire::cluster_version() < TRIGGER_RECORDS_FROM {
-            writes.retain(|(_, note)| note.is_none());
-        } else if !writes.is_empty() {
+        if !writes.is_empty() {
             let encode = |(it, note): &(Trigger, Option<Note>)| {
                 let name = format!("{}/{}/{}", it.tenant, it.key, it.timer_id.unwrap_or(0));
                 (name, note.as_ref().map(|note| serde_json::to_vec(&(it, note)).expect("it is JSON")))

@@ -2,15 +2,11 @@
 
 use std::time::Duration;
 
-use model::ProtocolVersion;
-
 /// How often the clock and the catalog are looked at.
 pub const TICK_POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub const TICK_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// How many ticks are started or finished before the shard's other work, and the heartbeats, get the thread.
 pub const TICKS_AT_ONCE: usize = 512;
-/// From this cluster version, notes are stored, a checkpoint may except tenants, and a shard without timers has one too.
-pub const TRIGGER_RECORDS_FROM: ProtocolVersion = ProtocolVersion(11);
 
 pub const NOTE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// etcd takes 128 writes in a transaction.

@@ -10,7 +10,7 @@ use std::path::Path;
 use model::{LinkMessage, ProtocolVersion, Release};
 
 /// The bytes of this version and older ones are final. Raise it when a release ships.
-const NEWEST_RELEASED: ProtocolVersion = ProtocolVersion(10);
+const NEWEST_RELEASED: ProtocolVersion = ProtocolVersion(11);
 const RECORD_VARIABLE: &str = "RECORD_ENCODINGS";
 
 /// Panics unless `Message` is encoded as recorded, in each version that this release speaks.

@@ -10,7 +10,7 @@ use jetstream::StoreClock;
 use jetstream::servers::{Server, Servers, within};
 use jetstream::session::Session;
 use model::{
-    DeadLetterPage, LinkMessage, NodeConfig, ProtocolVersion, Qualifier, Release, RequestId, Since, TenantId,
+    DeadLetterPage, LinkMessage, NodeConfig, ProtocolVersion, Qualifier, Release, RequestId, TenantId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -40,16 +40,16 @@ pub struct Heartbeat {
     /// It leaves the shards to dispatchers that can reach more.
     pub standing_by: bool,
     /// For each shard that it works on, how many servers have all of the log.
-    #[serde(default, with = "Since::<10>")]
+    #[serde(default)]
     pub whole_replicas: Vec<(Shard, u8)>,
     /// How many of each lane it is still running, in the shards that it has given up.
-    #[serde(default, with = "Since::<11>")]
+    #[serde(default)]
     pub finishing_lanes: Vec<(model::MappingLane, u32)>,
     /// The same for each tenant's runs in its unreserved concurrency.
-    #[serde(default, with = "Since::<11>")]
+    #[serde(default)]
     pub finishing_runs: Vec<(TenantId, u32)>,
     /// The tenants whose events, over all front-ends, are ahead of their rate, and by how many milliseconds.
-    #[serde(default, with = "Since::<11>")]
+    #[serde(default)]
     pub write_debts: Vec<(TenantId, u32)>,
 }
 
@@ -88,7 +88,7 @@ pub enum Action {
     Purge(Vec<LetterRef>),
     /// How the schedules, rules and mappings with these keys in [`model::Resources`] are doing.
     Triggers(Vec<String>),
-    /// Where the partitions of a Kafka mapping that is about to be made end. Since version 11.
+    /// Where the partitions of a Kafka mapping that is about to be made end.
     TopicEnds(Box<model::Mapping>),
 }
 
@@ -119,7 +119,7 @@ pub struct Reply {
     /// In the order in which they were asked for.
     pub triggers: Vec<model::TriggerStatus>,
     /// `None` if the brokers have not answered yet.
-    #[serde(default, with = "Since::<11>")]
+    #[serde(default)]
     pub topic_ends: Option<model::TopicEnds>,
 }
 

@@ -197,7 +197,7 @@ async fn write_batches(servers: Servers, shard: Shard, writer: Writer, seal: Arc
 }
 
 async fn write(servers: &Servers, shard: Shard, batch: &Record, seal: &Seal) -> bool {
-    let message = record::encode(std::slice::from_ref(batch), seal, wire::cluster_version());
+    let message = record::encode(std::slice::from_ref(batch), seal);
     let append = move |session: Session| {
         let message = message.clone();
         async move { session.append(shard.subject(Purpose::Add), message).await.map(drop) }

@@ -9,7 +9,7 @@ use std::ops::Range;
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use catalog::seal::Seal;
-use model::{Cause, Event, FunctionId, LaggingTenants, ProtocolVersion, TickCheckpoint};
+use model::{Cause, Event, FunctionId, LaggingTenants, TickCheckpoint};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -23,7 +23,7 @@ pub enum Record {
     Retired(Writer, Range<u64>),
     /// The highest is kept through trims. Losing it can only make ticks run once more.
     Ticked(TickCheckpoint),
-    /// The same, from cluster version 11, while some tenants' ticks wait.
+    /// The same, while some tenants' ticks wait.
     TickedExcept(TickCheckpoint, LaggingTenants),
 }
 
@@ -90,16 +90,11 @@ pub struct Failure {
 const PLAIN_FORMAT: u8 = 2;
 /// Events' payloads and errors are left empty in the records, and follow them sealed.
 const SEALED_FORMAT: u8 = 3;
-pub(super) const SEALED_FROM: ProtocolVersion = ProtocolVersion(11);
 const SEALED_AS: &str = "events";
 
 /// A checksum, the format, and the records.
-pub(super) fn encode(records: &[Record], seal: &Seal, version: ProtocolVersion) -> Bytes {
-    let message = match version >= SEALED_FROM {
-        true => encode_sealed(records.to_vec(), seal),
-        false => postcard::to_extend(records, vec![0, 0, 0, 0, PLAIN_FORMAT]),
-    };
-    let mut message = message.expect("records can be encoded");
+pub(super) fn encode(records: &[Record], seal: &Seal) -> Bytes {
+    let mut message = encode_sealed(records.to_vec(), seal).expect("records can be encoded");
     let checksum = crc32c::crc32c(&message[4..]);
     message[..4].copy_from_slice(&checksum.to_le_bytes());
     message.into()
@@ -203,18 +198,20 @@ mod tests {
             ..Progress::default()
         };
         assert_eq!(*progress, expected);
-        for version in [ProtocolVersion(10), SEALED_FROM] {
-            let copy = encode(&records, &seal, version);
-            assert_eq!(decode(&copy, &seal).unwrap().unwrap(), records);
-            assert_eq!(decode(&copy, &new_seal()).is_err(), version == SEALED_FROM);
-        }
+
+        let body = postcard::to_extend(&records, vec![PLAIN_FORMAT]).unwrap();
+        let plain = [&crc32c::crc32c(&body).to_le_bytes()[..], &body].concat();
+        assert_eq!(decode(&plain, &new_seal()).unwrap().unwrap(), records);
+        let sealed = encode(&records, &seal);
+        assert_eq!(decode(&sealed, &seal).unwrap().unwrap(), records);
+        assert!(decode(&sealed, &new_seal()).is_err());
     }
 
     #[test]
     fn no_flipped_bit_makes_a_false_record() {
         let records = [Record::Finished(Slot::default())];
         let seal = new_seal();
-        let message = encode(&records, &seal, SEALED_FROM);
+        let message = encode(&records, &seal);
         assert_eq!(decode(&message, &seal).unwrap().unwrap(), records);
         for bit in 0..message.len() * 8 {
             let mut damaged = message.to_vec();

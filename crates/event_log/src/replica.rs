@@ -8,7 +8,7 @@ use catalog::seal::Seal;
 use futures::{Stream, StreamExt};
 use jetstream::servers::{Servers, within};
 use jetstream::session::{Extent, Session, Start, Stored};
-use model::{NodeConfig, ProtocolVersion};
+use model::NodeConfig;
 use serde_json::json;
 use wire::report_failure;
 
@@ -94,24 +94,15 @@ impl Replica {
 
     /// Returns their position once they are synced to disk.
     pub async fn append(&self, purpose: Purpose, records: &[Record]) -> Result<u64> {
-        self.append_as(purpose, records, wire::cluster_version()).await
+        let message = record::encode(records, &self.seal);
+        within(TIMEOUT, self.session.append(self.shard.subject(purpose), message)).await
     }
 
-    /// The same in the format of `version`, with a check, since a damaged server may confirm what it does not keep.
-    pub async fn append_and_read_back(
-        &self,
-        purpose: Purpose,
-        records: &[Record],
-        version: ProtocolVersion,
-    ) -> Result<u64> {
-        let position = self.append_as(purpose, records, version).await?;
+    /// The same with a check, since a damaged server may confirm what it does not keep.
+    pub async fn append_and_read_back(&self, purpose: Purpose, records: &[Record]) -> Result<u64> {
+        let position = self.append(purpose, records).await?;
         ensure!(self.fetch(position).await? == records, "the copy at {position} can't be read back");
         Ok(position)
-    }
-
-    async fn append_as(&self, purpose: Purpose, records: &[Record], version: ProtocolVersion) -> Result<u64> {
-        let message = record::encode(records, &self.seal, version);
-        within(TIMEOUT, self.session.append(self.shard.subject(purpose), message)).await
     }
 
     /// Deletes all that comes before `position`.

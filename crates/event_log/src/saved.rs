@@ -9,7 +9,7 @@ use crate::{Record, record};
 
 pub fn write_saved(file: &mut impl Write, records: &[Record], seal: &Seal) -> Result<()> {
     if !records.is_empty() {
-        let message = record::encode(records, seal, record::SEALED_FROM);
+        let message = record::encode(records, seal);
         file.write_all(&u32::try_from(message.len())?.to_le_bytes())?;
         file.write_all(&message)?;
     }

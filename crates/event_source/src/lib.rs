@@ -10,14 +10,12 @@ use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use invoker::Invoker;
-use model::{Answer, AuthContext, Ending, Invocation, InvokeError, PartitionId, ProtocolVersion, Target};
+use model::{Answer, AuthContext, Ending, Invocation, InvokeError, PartitionId, Target};
 pub use shared_runs::{RunPermit, SharedRuns, SourceKind, TenantRuns, shared_limit};
 use tokio::time::{sleep, timeout};
 
 /// Covers the wait for a lease, which is not part of an event's timeout.
 const TIMEOUT_MARGIN: Duration = Duration::from_secs(3);
-/// From this cluster version on, owners tell of a function's old runs.
-pub const OLD_RUNS_FROM: ProtocolVersion = ProtocolVersion(11);
 const LOST_RUN_POLL: Duration = Duration::from_secs(1);
 
 /// What a source has handed out for one run. If it is dropped, the source delivers the same events again.
@@ -67,7 +65,7 @@ pub async fn deliver<D: Delivery>(invoker: &Invoker, run: Run<'_>, mut delivery:
     );
     match extending(&mut delivery, run.timeout + TIMEOUT_MARGIN, answer).await {
         Ok(answer) => {
-            if answer.outcome.ending == Ending::PlatformError && wire::cluster_version() >= OLD_RUNS_FROM {
+            if answer.outcome.ending == Ending::PlatformError {
                 let left = delivery.time_left(run.timeout);
                 _ = extending(&mut delivery, left + TIMEOUT_MARGIN, timeout(left, outwait(invoker, &run)))
                     .await;

@@ -19,8 +19,6 @@ use crate::links::Links;
 const IN_PLACE_POLICY_BYTES: usize = 8 << 10;
 /// A catalog that has not been shown to be current by then may be cut off from etcd.
 const CATCH_UP_HEAD_START: Duration = Duration::from_millis(50);
-/// Until an upgrade is finished the owner may be unable to show that. Secrets are then served as last known after this much more.
-const WAIT_DURING_UPGRADE: Duration = Duration::from_millis(250);
 
 /// Keeps each tenant to one other thread.
 pub type Turns = RefCell<FxHashMap<TenantId, Arc<Mutex<()>>>>;
@@ -54,13 +52,6 @@ impl RightsLookup<'_> {
         let despite_other_changes = async {
             tokio::time::sleep(CATCH_UP_HEAD_START).await;
             let catalog = self.directory.catalog();
-            if catalog.version < Generations::COUNTED_FROM {
-                tokio::time::sleep(WAIT_DURING_UPGRADE).await;
-                return Some(Ok(Rights {
-                    is_current: false,
-                    ..self.rights_in(&self.directory.catalog()).ok()?
-                }));
-            }
             // Creating a function is not counted, so the counts vouch only for a caller that the catalog has.
             let rights = self.rights_in(&catalog).ok().filter(Rights::has_callers_version)?;
             let target = Target { tenant, function: self.caller.name.clone(), qualifier: None };
@@ -87,7 +78,7 @@ impl RightsLookup<'_> {
         }
         let turn = self.turns.borrow_mut().entry(self.caller.tenant).or_default().clone();
         let source_arn = model::unqualified_arn(self.region, self.caller.tenant, &self.caller.name);
-        Ok(Rights { account, caller: self.caller.clone(), source_arn, turn, is_current: true })
+        Ok(Rights { account, caller: self.caller.clone(), source_arn, turn })
     }
 }
 
@@ -106,8 +97,6 @@ pub struct Rights {
     caller: CallingFunction,
     source_arn: String,
     turn: Arc<Mutex<()>>,
-    /// Otherwise a refusal may be wrong, so the caller is told to retry.
-    is_current: bool,
 }
 
 impl Rights {
@@ -129,8 +118,6 @@ impl Rights {
         decisions: usize,
         work: impl FnOnce(&Self) -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
-        let work =
-            |rights: &Self| work(rights).map_err(|error| if rights.is_current { error } else { unsure() });
         let roles = self.version().map(|it| it.role.as_str()).into_iter().chain([self.caller.role.as_str()]);
         let bytes: usize = roles.map(|role| iam::bytes_per_decision(&self.account, role)).sum();
         if decisions * bytes <= IN_PLACE_POLICY_BYTES {

@@ -58,6 +58,7 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
     let count = config.settings.frontend_threads.max(1);
     let max_connections = connections_per_thread(&config, count);
     let mirror = Mirror::start_or_resume(&config).await?;
+    mirror.until_version_is_spoken(&config).await?;
     let events = EventQueue::connect(&config)?;
     let listener = wire::listen(config.node.address)?;
 

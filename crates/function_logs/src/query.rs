@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use memchr::memmem;
-use model::{LogContent, LogEntry, LogId, LogLine, MAX_CLOCK_SKEW_MS, RequestId, Since, stream_name};
+use model::{LogContent, LogEntry, LogId, LogLine, MAX_CLOCK_SKEW_MS, RequestId, stream_name};
 use serde::{Deserialize, Serialize};
 
 use crate::batch::{Batch, Times};
@@ -34,10 +34,10 @@ pub struct LogQuery {
     pub cursor: Option<LogCursor>,
     /// For following a log: leaves out what had been stored by then.
     pub arrived_since: Position,
-    #[serde(default, with = "Since::<11>")]
+    #[serde(default)]
     pub groups: GroupLimits,
     /// More functions of the same log, whose lines are read with the first's.
-    #[serde(default, with = "Since::<11>")]
+    #[serde(default)]
     pub also: Vec<(String, GroupLimits)>,
 }
 

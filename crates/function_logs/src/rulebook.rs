@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use catalog::Mirror;
 use futures::TryFutureExt;
-use model::{Account, Catalog, LogGroupTag, LogId, Revision};
+use model::{Account, Catalog, LogId, Revision};
 use ring::digest::{SHA256, digest};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -102,14 +102,12 @@ impl Rulebook {
 }
 
 fn work_out(catalog: &Catalog, unix_ms: u64, limits_of: LimitsOf, mut earlier: Known) -> Known {
-    // Until then a node of 0.3.0 may hold any shard, and could not read a thinned segment.
-    let accounts = catalog.accounts.iter().filter(|_| catalog.version >= LogGroupTag::SINCE);
     let of_account = |(tenant, account): (_, &Arc<Account>)| {
         let (log, revision) = (account.tenant.log, catalog.account_revisions.get(tenant).copied());
         let unchanged = earlier.remove(&log).filter(|it| (it.0, it.1) == (revision, unix_ms));
         (log, unchanged.unwrap_or_else(|| (revision, unix_ms, limits_of(account, unix_ms).map(Arc::new))))
     };
-    accounts.map(of_account).collect()
+    catalog.accounts.iter().map(of_account).collect()
 }
 
 /// From when lines may end by this incarnation's word. An etcd that replaces a lost one knows no group's retention until a

@@ -11,7 +11,7 @@ use catalog::seal::Seal;
 use catalog::{Etcd, Mirror};
 use jetstream::StoreClock;
 use jetstream::servers::Servers;
-use model::{NodeConfig, ProtocolVersion, Role};
+use model::{NodeConfig, Role};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::{JoinSet, spawn_local};
@@ -232,8 +232,7 @@ impl Node {
                     continue;
                 }
                 (Request::Printing(printing), Some(_)) => {
-                    let has_heartbeat = sender.version() > ProtocolVersion::FIRST;
-                    if self.witness.hear(notices, address, std::mem::take(printing), has_heartbeat) {
+                    if self.witness.hear(notices, address, std::mem::take(printing)) {
                         self.witness.save().await;
                     }
                     sender.send(&FromHolder(number, Reply::Noted));

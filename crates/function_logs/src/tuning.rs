@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use model::ProtocolVersion;
-
 /// Part of the stored format: a tenant's shard is its log's ID modulo this.
 pub const SHARDS: usize = 32;
 
@@ -71,8 +69,6 @@ pub const EXPECT_APPEND_FOR: Duration = Duration::from_secs(3);
 /// A new read waits no longer for a holder that is behind.
 pub const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Older control nodes keep no replicas.
-pub const REPLICAS_SINCE: ProtocolVersion = ProtocolVersion(11);
 /// What a control node keeps of unstored batches, for one worker and for all. Beyond it they have no second copy.
 pub const WORKER_REPLICA_BYTES: usize = 16 << 20;
 pub const NODE_REPLICA_BYTES: usize = 64 << 20;
@@ -101,8 +97,6 @@ pub const REGISTRATION_TIMEOUT: Duration = Duration::from_millis(100);
 pub const WITNESS_TICK: Duration = Duration::from_secs(1);
 /// A worker that is silent for so many has missed a heartbeat. Owners stop granting to a dead one sooner.
 pub const OVERDUE_AFTER_TICKS: u32 = 6;
-/// Older owners can't say which functions had leases on a host.
-pub const RECENT_LEASES_SINCE: ProtocolVersion = ProtocolVersion(11);
 /// A function is listed as its sandbox starts, which may be this long after its lease.
 pub const LEASE_BEFORE_START: Duration = Duration::from_secs(10);
 /// A loss is announced without its owners' word once they have not answered for so many.

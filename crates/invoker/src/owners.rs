@@ -12,8 +12,8 @@ use lease::tuning::ACQUIRE_WINDOW;
 use lease::{AcquireWindow, Admission, Call, CallEvent, Reach, Warnings};
 use metrics::Histogram;
 use model::{
-    AuthContext, Authorized, Epoch, EventTerms, InvokeError, PartitionId, ProtocolVersion, Revision, Role,
-    Target, TenantId, Topology,
+    AuthContext, Authorized, Epoch, EventTerms, InvokeError, PartitionId, Revision, Role, Target, TenantId,
+    Topology,
 };
 use protocol::*;
 use rustc_hash::FxHashMap;
@@ -30,7 +30,6 @@ const TIMED_ONE_IN: u32 = 16;
 const MIN_POLLED_ACQUIRES_PER_S: u32 = 3000;
 /// When leases take longer than this, a wake-up is little of their time, and polling is not worth its CPU.
 const MAX_POLLED_LEASE_TIME: Duration = Duration::from_millis(1);
-const ACCOUNT_REVISIONS_FROM: ProtocolVersion = ProtocolVersion(11);
 
 /// A placement node's position in the topology.
 type NodeIndex = usize;
@@ -76,11 +75,8 @@ struct Waiting {
 }
 
 impl Waiting {
-    /// A node that is too old to know the request is not asked, so the request waits as if there were no owner.
     fn send_to(&mut self, node: NodeIndex, link: &Sender<Request>) {
-        let is_known = !matches!(self.request, Request::OldRuns(..) | Request::AccountRevision(..))
-            || link.version() >= ACCOUNT_REVISIONS_FROM;
-        if is_known && self.asked.replace(node) != Some(node) {
+        if self.asked.replace(node) != Some(node) {
             link.send(&self.request);
         }
     }

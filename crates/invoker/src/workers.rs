@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use lease::time::{UNUSED_WORKER_LINK_SILENCE, WORKER_LINK_SILENCE};
 use lease::{Budget, CallEvent, Hedge, IssuedPermit, Reach, Time};
-use model::{Invocation, NodeConfig, Outcome, ProtocolVersion, Role};
+use model::{Invocation, NodeConfig, Outcome, Role};
 use protocol::*;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, mpsc, watch};
@@ -32,7 +32,6 @@ const HEADROOM_BYTES: usize = 1 << 20;
 /// An invoke that has waited this long for its link gives its lease back, and takes a fresh one.
 const MAX_WAIT_FOR_LINK: Duration = Duration::from_millis(250);
 const LINK_POLL_INTERVAL: Duration = Duration::from_millis(5);
-const RUNS_GO_AHEAD_FROM: ProtocolVersion = ProtocolVersion(11);
 
 pub struct Workers {
     identity: Identity,
@@ -246,7 +245,7 @@ impl Worker {
             invocation: invocation.without_payload(),
         };
         let (run, payload) = (Box::new(run), &invocation.payload);
-        if payload.len() > SMALL_PAYLOAD_BYTES && link.version() >= RUNS_GO_AHEAD_FROM {
+        if payload.len() > SMALL_PAYLOAD_BYTES {
             let sent = large_payloads.send(link, run, payload);
             runs.get_mut(ticket).expect("it has just been inserted").large_payload = Some(Box::new(sent));
         } else {

@@ -11,7 +11,6 @@ use crate::tuning::{MAX_FILTER_DEPTH, MAX_FILTER_STEPS};
 pub struct Filters {
     patterns: Vec<Pattern>,
     names: Names,
-    has_dotted_names: bool,
 }
 
 enum Pattern {
@@ -43,17 +42,10 @@ impl Filters {
                 .and_then(|fields| Pattern::of_fields(&fields, 0))
                 .with_context(|| format!("in the filter {text}"))
         };
-        let has_dotted_names =
-            patterns.iter().any(|it| serde_json::from_str(it).is_ok_and(|it| has_dotted_name(&it)));
         let (patterns, mut names) =
             (patterns.iter().map(parse).collect::<Result<Vec<_>>>()?, Names::default());
         patterns.iter().for_each(|pattern| pattern.add_names(&mut names));
-        Ok(Self { patterns, names, has_dotted_names })
-    }
-
-    /// Release 0.3.0 takes such a name literally, and so drops the messages that it is meant for.
-    pub fn has_dotted_names(&self) -> bool {
-        self.has_dotted_names
+        Ok(Self { patterns, names })
     }
 
     /// Any other field would match no Kafka record, and so drop them all.
@@ -235,14 +227,6 @@ fn bound(terms: &[Value]) -> Option<(Comparison, f64)> {
         _ => return None,
     };
     Some((comparison, terms.get(1)?.as_f64()?))
-}
-
-fn has_dotted_name(pattern: &Value) -> bool {
-    match pattern {
-        Value::Object(fields) => fields.iter().any(|(name, it)| name.contains('.') || has_dotted_name(it)),
-        Value::Array(choices) => choices.iter().any(has_dotted_name),
-        _ => false,
-    }
 }
 
 fn only_field(value: &Value) -> Option<(&str, &Value)> {

@@ -16,7 +16,7 @@ use crate::tuning::{LONG_WAIT, ORPHAN_CHECK_INTERVAL};
 /// When the shard was taken over from a dispatcher that had been lost, if that was this recently.
 pub fn takeover_within(poller: &Poller, time: Duration) -> Option<Instant> {
     let takeover = *lock(&poller.links.shared.orphaned_at);
-    takeover.filter(|at| at.elapsed() < time && wire::cluster_version() >= event_source::OLD_RUNS_FROM)
+    takeover.filter(|at| at.elapsed() < time)
 }
 
 /// Keeps `orphans` at the number of runs from before `began`, until it is 0.

@@ -18,7 +18,7 @@ pub struct CallingFunction {
     pub role: String,
     pub has_created_role: bool,
     pub boundary: Option<FunctionPatterns>,
-    /// That which resets this connection if the front-end falls silent. A worker of 0.3.0 has none.
+    /// That which resets this connection if the front-end falls silent. The worker adds it as it relays.
     #[serde(default)]
     pub watch: Option<WatchId>,
 }

@@ -62,7 +62,7 @@ pub enum Cause {
     InitTimedOut,
     /// It succeeded, but the tenant's quota had no room for the record for its destination, or the record none for a payload.
     DestinationFull,
-    /// It succeeded, but its function's role does not allow invoking its destination. Since cluster version 11.
+    /// It succeeded, but its function's role does not allow invoking its destination.
     DestinationDenied,
 }
 
@@ -124,10 +124,10 @@ pub struct EventTerms {
     /// What the tenant's event source mappings may reach.
     pub private_networks: crate::PrivateNetworks,
     /// The version's, if there is a destination and the account has roles, which could forbid it.
-    #[serde(default, with = "crate::Since::<11>")]
+    #[serde(default)]
     pub role: Option<String>,
     /// The version's, if it is not the policy's destination for failures. Each gets a record.
-    #[serde(default, with = "crate::Since::<11>")]
+    #[serde(default)]
     pub dead_letter_target: Option<Box<Destination>>,
 }
 

@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Account, Function, IamPolicy, IamRole, ProtocolVersion, ResourceKind, Revision, StoredSecret};
+use crate::{Account, Function, IamPolicy, IamRole, ResourceKind, Revision, StoredSecret};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Generations {
@@ -12,8 +12,6 @@ pub struct Generations {
 }
 
 impl Generations {
-    pub const COUNTED_FROM: ProtocolVersion = ProtocolVersion(11);
-
     /// `before` and `after` have only the parts of an account that a change touches.
     pub fn count(&mut self, before: &Account, after: &Account) {
         fn has<T: ResourceKind>(accounts: [&Account; 2]) -> bool {

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Destination, FunctionPatterns, OnlyInRecords, Provenance, Since, Tags, Version};
+use crate::{Destination, FunctionPatterns, OnlyInRecords, Provenance, Tags, Version};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(default)]
@@ -25,21 +25,8 @@ pub struct Integrations {
     /// Its role has been created in this account. No other role reads the account's secrets, so with any other the function's
     /// SDKs are left to call AWS for theirs.
     pub has_created_role: bool,
-    /// Unless it is `/aws/lambda/NAME`. It is empty if the version came from a node too old to send it.
-    #[serde(serialize_with = "Since::<11>::serialize", deserialize_with = "empty_unless_sent")]
+    /// Unless it is `/aws/lambda/NAME`.
     pub log_group: Option<String>,
-}
-
-fn empty_unless_sent<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Option<String>, D::Error> {
-    #[derive(Deserialize)]
-    #[serde(transparent)]
-    struct Sent(Option<String>);
-    impl Default for Sent {
-        fn default() -> Self {
-            Self(Some(String::new()))
-        }
-    }
-    Since::<11>::deserialize(from).map(|Sent(name)| name)
 }
 
 /// As Lambda's API gives it.
@@ -53,7 +40,7 @@ pub struct VpcConfig {
 
 impl Version {
     pub fn log_group(&self) -> String {
-        let chosen = self.integrations.log_group.clone().filter(|name| !name.is_empty());
+        let chosen = self.integrations.log_group.clone();
         chosen.unwrap_or_else(|| format!("/aws/lambda/{}", self.function_name))
     }
 }
@@ -70,10 +57,10 @@ pub struct LogGroup {
     /// It is kept for as long as it hides lines.
     pub is_deleted: bool,
     /// Whoever removes a retention wants lines to last, so it still holds where the cluster's is shorter.
-    #[serde(default, with = "Since::<11>")]
+    #[serde(default)]
     pub removed_retention_days: Option<u32>,
     /// In the record that a function has left a group: its deleted versions that wrote there.
-    #[serde(default, with = "Since::<11>")]
+    #[serde(default)]
     pub deleted_versions: std::collections::BTreeSet<u32>,
 }
 
@@ -91,18 +78,5 @@ impl LogGroup {
     pub fn oldest_kept(&self, now_unix_ms: u64) -> Option<u64> {
         let retained = now_unix_ms.saturating_sub(u64::from(self.kept_days()?) * 86_400_000);
         Some(retained.max(self.hidden_before_unix_ms))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_version_from_an_older_owner_names_its_own_group() {
-        let integrations = Integrations { log_group: Some(String::new()), ..Integrations::default() }.into();
-        let version = Version { function_name: "shop".into(), integrations, ..Version::default() };
-
-        assert_eq!(version.log_group(), "/aws/lambda/shop");
     }
 }

@@ -229,7 +229,7 @@ pub enum InvokeError {
          PutFunctionRecursionConfig can allow that."
     )]
     RecursiveLoop,
-    /// 503. Since version 11.
+    /// 503.
     #[error("the account's roles have just changed; retry")]
     RightsChanged,
 }

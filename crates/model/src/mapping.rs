@@ -25,7 +25,7 @@ pub struct Mapping {
     pub tags: BTreeMap<String, String>,
     pub modified_unix_ms: u64,
     /// A Kafka mapping's, until `window_s` is set.
-    #[serde(default, with = "crate::Since::<11>")]
+    #[serde(default)]
     pub has_default_window: bool,
 }
 
@@ -89,10 +89,10 @@ pub struct KafkaTopic {
     #[serde(default)]
     pub ends_at_creation: Option<BTreeMap<i32, i64>>,
     /// See [`PartitionEnd::checksum`].
-    #[serde(default, with = "crate::Since::<11>")]
+    #[serde(default)]
     pub end_checksums: BTreeMap<i32, u32>,
     /// See [`PartitionEnd::topic_id`].
-    #[serde(default, with = "crate::Since::<11>")]
+    #[serde(default)]
     pub id_at_creation: Option<Uuid>,
 }
 

@@ -6,9 +6,7 @@
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use crate::{
-    Catalog, Function, FunctionId, InvokeError, Revision, SeenGenerations, Since, Target, UrlSettings,
-};
+use crate::{Catalog, Function, FunctionId, InvokeError, Revision, SeenGenerations, Target, UrlSettings};
 
 /// A queued event has no key or URL, as those were checked when it was accepted.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -24,13 +22,13 @@ pub struct AuthContext {
     /// The function that a queued event was accepted for.
     pub function: Option<FunctionId>,
     /// The tenant's own host name, if that led to the URL.
-    #[serde(default, with = "Since::<11>")]
+    #[serde(default)]
     pub domain: Option<Box<str>>,
     /// Whether the event for a URL was made in a REST API's format.
-    #[serde(default, with = "Since::<11>")]
+    #[serde(default)]
     pub is_rest_event: Option<bool>,
     /// Set if a function is calling.
-    #[serde(default, with = "Since::<11>")]
+    #[serde(default)]
     pub generations: Option<Box<SeenGenerations>>,
 }
 

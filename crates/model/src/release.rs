@@ -17,7 +17,7 @@ impl ProtocolVersion {
     /// That of 0.2.0, the first release that can run beside another.
     pub const FIRST: Self = Self(9);
     /// Raise this once in each release that changes a message, a stored format or a rule.
-    const NEWEST: Self = Self(11);
+    const NEWEST: Self = Self(12);
 }
 
 /// That of a cluster which has recorded none.
@@ -64,13 +64,9 @@ impl Release {
         CURRENT.set(self).expect("the release was not read yet");
     }
 
-    /// Every release so far speaks all earlier versions, so that it opens any earlier cluster. Of a later release, only
-    /// that it speaks its predecessor's is known.
+    /// A release runs beside its predecessor only.
     pub fn oldest_protocol(&self) -> ProtocolVersion {
-        match self.protocol {
-            later if later > ProtocolVersion::NEWEST => ProtocolVersion(later.0 - 1),
-            _ => ProtocolVersion::FIRST,
-        }
+        ProtocolVersion(self.protocol.0 - 1)
     }
 
     /// Newest first.
@@ -85,7 +81,7 @@ impl Release {
             newer if newer > self.protocol => {
                 "an upgrade has been finished, so only the newer program can run in it"
             }
-            _ => "upgrade to each release between them in turn, with `lanternfish upgrade finish` after each",
+            _ => "stop every node for this upgrade, as docs/upgrades.md describes",
         };
         Err(format!("the cluster version is {cluster_version}, and this is release {self}: {advice}"))
     }
@@ -97,11 +93,6 @@ impl Release {
 
 impl fmt::Display for Release {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self.oldest_protocol() {
-            oldest if oldest < self.protocol => {
-                write!(f, "{} (protocols {oldest} to {})", self.number, self.protocol)
-            }
-            _ => write!(f, "{} (protocol {})", self.number, self.protocol),
-        }
+        write!(f, "{} (protocols {} to {})", self.number, self.oldest_protocol(), self.protocol)
     }
 }

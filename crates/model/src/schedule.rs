@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Destination, Resource, Revision, Since, TenantId};
+use crate::{Destination, Resource, Revision, TenantId};
 
 /// One of EventBridge Scheduler's. Its name is `GROUP/NAME`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -110,10 +110,10 @@ pub struct TriggerStatus {
     /// Whether it has not got past that error yet.
     pub is_failing: bool,
     /// No tick from this one on has been queued.
-    #[serde(default, with = "Since::<11>")]
+    #[serde(default)]
     pub failing_since_unix_ms: Option<u64>,
     /// Whether a mapping, even one that has been disabled or deleted, may still take a message from its broker.
-    #[serde(default, with = "Since::<11>")]
+    #[serde(default)]
     pub is_polling: bool,
 }
 

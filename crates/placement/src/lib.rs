@@ -35,6 +35,7 @@ use wire::{BusyPoller, Identity, Listener};
 pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
     let identity = Identity::load(&config)?;
     let mirror = Mirror::start(&config).await?;
+    mirror.until_version_is_spoken(&config).await?;
     let mut changes = mirror.subscribe();
     let (inbox, poller) = (Arc::default(), BusyPoller::start(tuning::MIN_POLLED_MESSAGES_PER_S));
     let thread_count = threads::count(&config);

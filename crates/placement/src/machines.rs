@@ -6,14 +6,13 @@ use std::net::IpAddr;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use model::{LinkMessage, ProtocolVersion, Topology};
+use model::{LinkMessage, Topology};
 use tokio::sync::watch;
 use tokio::task::spawn_local;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 use wire::{Sender, Stream};
 
-const ANNOUNCED_FROM: ProtocolVersion = ProtocolVersion(11);
 /// When this node starts, all machines link at once. Each peer then gets a few long messages, and not one for each machine.
 const MIN_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -47,10 +46,9 @@ fn note(addresses: impl Iterator<Item = IpAddr>) {
 pub fn announce<M: LinkMessage + 'static>(
     link: &Sender<M>,
     message: fn(Vec<IpAddr>) -> M,
-) -> Option<AbortOnDropHandle<()>> {
-    let (link, mut machines) =
-        (Some(link).filter(|it| it.version() >= ANNOUNCED_FROM)?.clone(), MACHINES.subscribe());
-    Some(AbortOnDropHandle::new(spawn_local(async move {
+) -> AbortOnDropHandle<()> {
+    let (link, mut machines) = (link.clone(), MACHINES.subscribe());
+    AbortOnDropHandle::new(spawn_local(async move {
         let mut told = 0;
         loop {
             let Ok(news) = machines.wait_for(|all| all.len() > told).await.map(|all| all[told..].to_vec())
@@ -61,5 +59,5 @@ pub fn announce<M: LinkMessage + 'static>(
             link.send(&message(news));
             sleep(MIN_INTERVAL).await;
         }
-    })))
+    }))
 }

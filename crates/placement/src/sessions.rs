@@ -153,9 +153,8 @@ pub async fn control(node: Rc<Node>, stream: Stream) {
                     }
                 });
             }
-            Query::TakeOver { partition, epoch, node: heir } => {
-                let heir = if sender.version() >= model::ProtocolVersion(11) { node.id } else { heir };
-                node.step(|placement, now, out| placement.take_over(partition, epoch, heir, now, out));
+            Query::TakeOver { partition, epoch, .. } => {
+                node.step(|placement, now, out| placement.take_over(partition, epoch, node.id, now, out));
             }
         }
     }

@@ -30,9 +30,8 @@ pub enum Request {
         tallies: BTreeMap<String, Tally>,
     },
     /// At what revision did this account last change? A catalog that has got that far lacks none of its acknowledged changes.
-    /// Since version 11.
     AccountRevision(PartitionId, Ticket, TenantId),
-    /// How many of the function's runs are at least so many milliseconds old? Since version 11.
+    /// How many of the function's runs are at least so many milliseconds old?
     OldRuns(PartitionId, Acquire, u32),
 }
 
@@ -74,7 +73,7 @@ pub struct Acquire {
     /// The workers that could not start this invoke. They are chosen last.
     pub refused_by: Vec<SocketAddr>,
     /// It has the time to ask again, rather than be given a cold start while a provisioned sandbox's worker is stalled.
-    #[serde(default, with = "Since::<11>")]
+    #[serde(default)]
     pub is_patient: bool,
 }
 

@@ -42,7 +42,7 @@ pub struct Run {
     pub start_by: Time,
     pub invocation: Invocation,
     /// On the host's clock. From then on it must [ask](Reply::AskToStart) before it begins. `None` if its caller can't be asked.
-    #[serde(default, with = "Since::<11>")]
+    #[serde(default)]
     pub permit_until: Option<Time>,
 }
 

@@ -45,8 +45,8 @@ pub enum Query {
         partition: PartitionId,
         /// The one that is to end. A paused node may read this long after it has.
         epoch: Epoch,
-        /// Its place in the sender's cluster file, which may differ from the receiver's. From version 11 only that node is
-        /// sent this, and ignores the field.
+        /// Its place in the sender's cluster file, which may differ from the receiver's. Only that node is sent this, and
+        /// it ignores the field.
         node: PlacementId,
     },
     /// Has this key of the tenant's been revoked? Only the tenant's owner answers.
@@ -140,7 +140,7 @@ pub enum Answer {
         version: VersionId,
         progress: PrewarmProgress,
         /// The question's, which tells it from that of another move to the same version.
-        #[serde(default, with = "model::Since::<11>")]
+        #[serde(default)]
         shifts_at: Option<u64>,
     },
     /// One for each partition that this node believes it owns.
@@ -199,7 +199,7 @@ pub struct HostStatus {
     pub backlogged: bool,
     pub since_last_lease: Option<Duration>,
     /// Its worker's [`memory_mb`](crate::Capacity::memory_mb).
-    #[serde(default, with = "model::Since::<11>")]
+    #[serde(default)]
     pub memory_mb: u32,
 }
 

@@ -119,7 +119,7 @@ pub struct Capacity {
     /// It can reach no store, or its last start failed by its own fault. It is chosen last for new starts.
     pub is_failing: bool,
     /// All that the worker may give to sandboxes, or 0 if that is not known.
-    #[serde(default, with = "model::Since::<11>")]
+    #[serde(default)]
     pub memory_mb: u32,
 }
 
@@ -277,6 +277,6 @@ pub enum HostCommand {
         seat: SeatNumber,
         serial: Serial,
     },
-    /// Answer at once. It has the owner's time. Since version 11.
+    /// Answer at once. It has the owner's time.
     ShowClock(Time),
 }

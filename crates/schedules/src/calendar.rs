@@ -74,11 +74,6 @@ impl Calendar {
         matches!(self.pattern, Pattern::At(_))
     }
 
-    /// Whether release 0.3.0 would miss its ticks.
-    pub fn is_new_syntax(&self) -> bool {
-        matches!(&self.pattern, Pattern::Cron(cron) if cron.is_new_syntax)
-    }
-
     /// From one of its ticks on. `None` if it ends, goes by months, or loses a tick to daylight saving.
     pub fn cycle(&self, from_unix_ms: u64) -> Option<Cycle> {
         match &self.pattern {

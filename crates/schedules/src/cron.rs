@@ -26,8 +26,6 @@ pub struct Cron {
     hours: Vec<i8>,
     minutes: Vec<i8>,
     zone: TimeZone,
-    /// Whether `croner` alone, which release 0.3.0 has, would refuse it or read other years.
-    pub is_new_syntax: bool,
     /// Whether every week from its first on has the same times.
     is_weekly: bool,
 }
@@ -56,14 +54,7 @@ impl Cron {
             in_year(&YEARS.start().to_string()).map_err(|error| TimingError::Cron(error.to_string()))?;
         let years =
             parse_years(year).ok_or_else(|| TimingError::Cron(format!("{year} is not a list of years")))?;
-        let has_our_years = |it: croner::Cron| {
-            YEARS
-                .filter(|year| it.pattern.year_match((*year).into()).is_ok_and(|it| it))
-                .eq(years.iter().copied())
-        };
         Ok(Self {
-            is_new_syntax: days_before_last.is_some()
-                || (year != "*" && !in_year(year).is_ok_and(has_our_years)),
             is_weekly: days_before_last.is_none()
                 && matches!((&*day, &*month), ("*" | "?", "*"))
                 && !weekday.contains(['#', 'L', 'l'])

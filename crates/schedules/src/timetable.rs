@@ -125,13 +125,13 @@ impl Timetable {
         }
     }
 
-    /// Unless it `may_except` tenants, the checkpoint stays behind all that lag.
-    pub fn checkpoint(&self, may_except: bool) -> (TickCheckpoint, LaggingTenants) {
+    /// Tenants that lag far behind are listed apart, so that they hold the checkpoint back for nobody else.
+    pub fn checkpoint(&self) -> (TickCheckpoint, LaggingTenants) {
         let (mut through_unix_ms, mut lagging) = (self.now, LaggingTenants::new());
         for pending in [&self.waiting, &self.taken] {
             let mut pending = pending.iter().peekable();
             while let Some((due, (tenant, _))) =
-                pending.next_if(|(due, _)| may_except && due + MAX_CHECKPOINT_LAG_MS < self.now)
+                pending.next_if(|(due, _)| due + MAX_CHECKPOINT_LAG_MS < self.now)
             {
                 lagging.entry(*tenant).and_modify(|it| *it = (due - 1).min(*it)).or_insert(due - 1);
             }
@@ -238,7 +238,7 @@ mod tests {
         assert_eq!(minutes(&run(&mut first, 1), "a"), [0, 1]);
         let unfinished = first.take_due(START + 2 * MINUTE).remove(0);
 
-        let ticks = run(&mut resume(&catalog, Some(first.checkpoint(true)), 3), 3);
+        let ticks = run(&mut resume(&catalog, Some(first.checkpoint()), 3), 3);
 
         assert_eq!(minutes(&ticks, "a"), [2, 3]);
         assert_eq!(ticks[0].2, unfinished.offers("here")[0].event.id);
@@ -256,7 +256,7 @@ mod tests {
         let _waiting = first.take_due(START);
         assert_eq!(minutes(&run(&mut first, 2), "bb"), [1, 2]);
 
-        let ticks = run(&mut resume(&catalog, Some(first.checkpoint(true)), 3), 3);
+        let ticks = run(&mut resume(&catalog, Some(first.checkpoint()), 3), 3);
 
         assert_eq!((minutes(&ticks, "a"), minutes(&ticks, "bb")), (vec![0, 1, 2, 3], vec![3]));
     }
@@ -267,7 +267,7 @@ mod tests {
         let mut cut_off = resume(&old, None, 0);
         run(&mut cut_off, 5);
 
-        let ticks = run(&mut resume(&with_rule(&old, "bb", 4), Some(cut_off.checkpoint(true)), 6), 6);
+        let ticks = run(&mut resume(&with_rule(&old, "bb", 4), Some(cut_off.checkpoint()), 6), 6);
 
         assert_eq!((minutes(&ticks, "a"), minutes(&ticks, "bb")), (vec![6], vec![4, 5, 6]));
     }
@@ -278,7 +278,7 @@ mod tests {
         let mut first = resume(&catalog, None, 0);
         run(&mut first, 0);
 
-        let after_stop = run(&mut resume(&catalog, Some(first.checkpoint(true)), 10_000), 10_000);
+        let after_stop = run(&mut resume(&catalog, Some(first.checkpoint()), 10_000), 10_000);
         let after_restore = run(&mut resume(&catalog, None, 10_000), 10_000);
 
         assert_eq!(minutes(&after_stop, "a"), Vec::from_iter(9940..=10_000));

@@ -154,7 +154,6 @@ fn add_version(account: &Account, secret: &mut StoredSecret, call: &Call) -> Res
                     "A secret may have {MAX_VERSIONS} versions, and each is kept for at least a day."
                 )));
             }
-            records::check_fits(secret, call.cluster_version)?;
         }
     }
     let stages = secret.versions.iter().find(|version| version.id == id).map(|version| &version.stages);
@@ -244,7 +243,7 @@ fn edit(
 fn save(account: &mut Account, mut secret: StoredSecret, call: &Call, mut answer: Value) -> Value {
     (answer["ARN"], answer["Name"]) = (json!(secret.arn), json!(secret.name));
     secret.changed_unix_ms = call.now_unix_ms;
-    records::store(account, secret, call.cluster_version);
+    records::store(account, secret);
     answer
 }
 

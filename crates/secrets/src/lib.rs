@@ -11,7 +11,7 @@ mod tests;
 use std::fmt::Display;
 
 use http::StatusCode;
-use model::{Account, ApiError, ProtocolVersion, StoredSecret};
+use model::{Account, ApiError, StoredSecret};
 use serde::Deserialize;
 use serde_json::Value;
 
@@ -35,8 +35,6 @@ pub fn operation(name: &str) -> Result<Operation> {
 
 pub struct Call<'a> {
     pub request: Request,
-    /// Decides how a change is stored.
-    pub cluster_version: ProtocolVersion,
     region: &'a str,
     now_unix_ms: u64,
     may: May<'a>,
@@ -152,7 +150,7 @@ pub fn in_own_terms(mut error: ApiError) -> ApiError {
 impl<'c> Call<'c> {
     pub fn new(request: Request, region: &'c str, now_unix_ms: u64, may: May<'c>) -> Result<Self> {
         request.check_bounds()?;
-        Ok(Self { request, cluster_version: model::Release::current().protocol, region, now_unix_ms, may })
+        Ok(Self { request, region, now_unix_ms, may })
     }
 
     /// A caller that may not see a secret does not learn whether it exists.

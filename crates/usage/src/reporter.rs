@@ -73,15 +73,6 @@ async fn report(
 ) {
     let outbox = RefCell::new(outbox);
     let send = async {
-        let may_post = async {
-            while wire::cluster_version() < POSTINGS_SINCE {
-                sleep(VERSION_POLL_INTERVAL).await;
-            }
-        };
-        tokio::select! {
-            () = may_post => {}
-            () = uplink.keep_sending(&outbox) => {}
-        }
         outbox.borrow_mut().replace_debit(Some(Posting::for_node(now())));
         outbox.borrow_mut().save();
         uplink.send_all(&outbox, || true).await;
@@ -192,9 +183,6 @@ impl Outbox {
     }
 
     fn snapshot(&mut self) -> Option<Vec<u8>> {
-        if wire::cluster_version() < BACKLOG_SINCE {
-            return None;
-        }
         self.collect();
         std::mem::take(&mut self.has_news).then(|| {
             self.unsent.number_pending(&self.numbering);
@@ -211,9 +199,7 @@ impl Outbox {
     }
 
     fn save(&mut self) -> bool {
-        if wire::cluster_version() >= BACKLOG_SINCE {
-            self.unsent.number_pending(&self.numbering);
-        }
+        self.unsent.number_pending(&self.numbering);
         let saved = self.unsent.write(&self.path);
         self.is_on_disk = saved.is_err() || !self.unsent.is_empty();
         saved.inspect_err(|error| report_failure("store_usage", "disk", error)).is_ok()

@@ -19,7 +19,7 @@ use crate::reconciliation::is_posting;
 use crate::reporter::LIMITS;
 use crate::row::{Resolution, Series, Shard};
 use crate::store::{Clock, Store};
-use crate::tuning::{LONGEST_RUN_S, MAX_SHIPMENTS, REPORT_INTERVAL, SHARDS, SHIPMENT_ROWS, WATERMARKS_SINCE};
+use crate::tuning::{LONGEST_RUN_S, MAX_SHIPMENTS, REPORT_INTERVAL, SHARDS, SHIPMENT_ROWS};
 use crate::watermarks::{LeaseAges, Reporters};
 use crate::{Counts, Query, Summaries, TenantUsage, compaction};
 
@@ -90,11 +90,10 @@ impl UsageService {
     pub async fn gaps(&self, tenant: Option<TenantId>, range: Range<u64>) -> Result<Vec<Range<u64>>> {
         let shards = Shard::of_tenants().filter(|shard| tenant.is_none_or(|it| Shard::of(it) == *shard));
         let mut gaps = RangeSet::from_iter(self.store.gaps(shards.collect(), range.clone()).await?);
-        if wire::cluster_version() >= WATERMARKS_SINCE {
-            let overdue = self.store.overdue(&self.reporters).await?.into_iter();
-            // A run is counted in the minute in which it began.
-            gaps.extend(overdue.filter(|it| it.start < range.end + LONGEST_RUN_S && range.start < it.end));
-        }
+
+        let overdue = self.store.overdue(&self.reporters).await?.into_iter();
+        // A run is counted in the minute in which it began.
+        gaps.extend(overdue.filter(|it| it.start < range.end + LONGEST_RUN_S && range.start < it.end));
         Ok(gaps.into_iter().collect())
     }
 

@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use model::ProtocolVersion;
-
 /// Part of the stored format: a tenant's shard is its ID modulo this.
 pub const TENANT_SHARDS: usize = 16;
 /// The last is for reconciliation.
@@ -20,13 +18,6 @@ pub const REPORT_INTERVAL: Duration = Duration::from_secs(3);
 /// In its place once the node has been asked to stop.
 pub const HURRIED_INTERVAL: Duration = Duration::from_millis(250);
 pub const SHIPMENT_ROWS: usize = 20_000;
-/// Older control nodes would drop postings, so nodes make them only from this cluster version on. They look for it this often.
-pub const POSTINGS_SINCE: ProtocolVersion = ProtocolVersion(10);
-pub const VERSION_POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// Older control nodes record no watermarks, so they are believed only from this cluster version on.
-pub const WATERMARKS_SINCE: ProtocolVersion = ProtocolVersion(11);
-/// Older releases can't read a spool's backlog, so it has none while a node may be rolled back.
-pub const BACKLOG_SINCE: ProtocolVersion = ProtocolVersion(11);
 /// A node that stops on a full disk can save this much, which is about 10,000 rows.
 pub const SPOOL_RESERVE_BYTES: usize = 1 << 20;
 /// Counts that have not arrived this long after their minute are reported as missing.

@@ -17,10 +17,13 @@ pub fn learned_cluster_version() -> Option<ProtocolVersion> {
     Some(ProtocolVersion(LEARNED.load(Ordering::Relaxed))).filter(|version| version.0 > 0)
 }
 
-/// Ends the process if this release does not speak it. It would follow other rules than its peers, and drop the fields
-/// that it does not know from any record that it rewrote.
+/// Ends the process if the version is newer than this release's. It would follow other rules than its peers, and drop the
+/// fields that it does not know from any record that it rewrote. `Mirror::until_version_is_spoken` raises one that is too old.
 pub fn learn_cluster_version(version: ProtocolVersion) {
-    if let Err(reason) = Release::current().check_can_join(version) {
+    let release = Release::current();
+    if version > release.protocol
+        && let Err(reason) = release.check_can_join(version)
+    {
         tracing::error!("{reason}");
         std::process::exit(1);
     }

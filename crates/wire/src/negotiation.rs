@@ -39,8 +39,8 @@ pub(crate) fn explain(error: io::Error, role: Role, peer: SocketAddr) -> io::Err
         return error;
     }
     let why = format!(
-        "the peer shares no protocol version with this node's release, {}. Only adjacent releases can run side by side, \
-         and 0.1.0 with no other: see docs/upgrades.md",
+        "the peer shares no protocol version with this node's release, {}. Only adjacent releases can run side by side: \
+         see docs/upgrades.md",
         Release::current()
     );
     static LAST_WARNED: AtomicU64 = AtomicU64::new(0);

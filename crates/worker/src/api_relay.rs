@@ -14,7 +14,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use fairness::FairShare;
-use futures::future::{OptionFuture, select_ok};
+use futures::future::select_ok;
 use model::CallingFunction;
 use rand::seq::SliceRandom;
 use rustix::net::sockopt;
@@ -140,8 +140,7 @@ impl Relay {
         }
         let (watch, mut frontend) = self.connect().await?;
         limit_buffers(frontend.socket())?;
-        let greeting =
-            serde_json::to_vec(&CallingFunction { watch: watch.as_ref().map(|it| it.id), ..caller.clone() })?;
+        let greeting = serde_json::to_vec(&CallingFunction { watch: Some(watch.id), ..caller.clone() })?;
         let length = u16::try_from(greeting.len()).map_err(io::Error::other)?;
         frontend.write_all(&[&length.to_be_bytes(), &greeting[..]].concat()).await?;
         let sandbox = InspectReader::new(sandbox, |_| connection.note_request());
@@ -150,14 +149,14 @@ impl Relay {
             copy_bidirectional_with_sizes(&mut sandbox, &mut frontend, BUFFER_BYTES / 2, BUFFER_BYTES / 2);
         tokio::select! {
             copied = copy => return copied.map(drop),
-            Some(()) = OptionFuture::from(watch.as_ref().map(|it| it.falls_silent())) => {}
+            () = watch.falls_silent() => {}
         }
         // With a reset, the kernel drops a request that it has yet to deliver.
         sockopt::set_socket_linger(frontend.socket(), Some(Duration::ZERO))?;
         Err(io::ErrorKind::TimedOut.into())
     }
 
-    async fn connect(&self) -> io::Result<(Option<Rc<Watch>>, Stream)> {
+    async fn connect(&self) -> io::Result<(Rc<Watch>, Stream)> {
         let mut frontends =
             Vec::from_iter(self.frontends.lock().expect("nothing panics while holding it").clone());
         frontends.shuffle(&mut rand::rng());
@@ -166,7 +165,7 @@ impl Relay {
                 sleep(ATTEMPT_INTERVAL * turn).await;
             }
             let stream = wire::connect_to_shared_port(&self.identity, address).await?;
-            io::Result::Ok((self.watches.for_stream(&self.identity, address, &stream).await?, stream))
+            io::Result::Ok((self.watches.linked_to(&self.identity, address).await?, stream))
         };
         if frontends.is_empty() {
             return Err(io::ErrorKind::NotFound.into());

@@ -12,19 +12,18 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use lease::time::at_least;
-use model::{ProtocolVersion, Time, WatchId};
+use model::{Time, WatchId};
 use rustc_hash::FxHashMap;
 use tokio::io::AsyncWriteExt;
 use tokio::sync::watch;
 use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
-use wire::{Identity, Limits, Stream};
+use wire::{Identity, Limits};
 
 const LIMITS: Limits = Limits { max_buffered_bytes: 4 << 10, silence: Duration::from_secs(2) };
 const REDIAL_INTERVAL: Duration = Duration::from_millis(400);
 /// Longer than a connection and its handshake may take.
 const LINK_TIMEOUT: Duration = Duration::from_secs(7);
-const HEARTBEATS_FROM: ProtocolVersion = ProtocolVersion(11);
 
 #[derive(Default)]
 pub struct FrontendWatches(RefCell<FxHashMap<SocketAddr, Weak<Watch>>>);
@@ -42,18 +41,9 @@ enum State {
 }
 
 impl FrontendWatches {
-    /// `None` if the front-end at the stream's other end sends no heartbeats. The next one at that address may.
-    pub async fn for_stream(
-        &self,
-        identity: &Identity,
-        address: SocketAddr,
-        stream: &Stream,
-    ) -> io::Result<Option<Rc<Watch>>> {
-        if stream.version() < HEARTBEATS_FROM {
-            return Ok(None);
-        }
+    pub async fn linked_to(&self, identity: &Identity, address: SocketAddr) -> io::Result<Rc<Watch>> {
         let watch = self.of(identity, address);
-        watch.linked().await.map(|()| Some(watch))
+        watch.linked().await.map(|()| watch)
     }
 
     /// All connections to one front-end share one link, which closes when none is left.
@@ -111,9 +101,7 @@ async fn listen(
     promised_until: &mut Time,
 ) -> io::Result<()> {
     let mut stream = wire::connect_to_shared_port(identity, address).await?;
-    if stream.version() < HEARTBEATS_FROM {
-        return Err(ErrorKind::Unsupported.into());
-    }
+
     // An empty greeting, which names no function.
     stream.write_all(&[&[0, 0], &id.0.to_be_bytes()[..]].concat()).await?;
     let (sender, mut receiver) = wire::link::<Time, Time>(stream, LIMITS);

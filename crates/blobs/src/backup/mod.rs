@@ -39,8 +39,7 @@ use crate::{CodeStore, inheritance};
 
 /// Releases up to 0.3 restore whatever is in this file, and check no version.
 const RECORDS_FILE: &str = "records.json";
-/// From this cluster version on, the records are in the second file, and the first has only an error for those releases.
-const VERSIONED_SINCE: ProtocolVersion = ProtocolVersion(11);
+/// Later releases keep the records here, and leave only an error for those releases in the first file.
 const VERSIONED_RECORDS_FILE: &str = "catalog.json";
 /// Backups up to release 0.3 lack it.
 const ORIGIN_FILE: &str = "origin.json";
@@ -72,7 +71,7 @@ pub trait Events {
     /// Called before anything is changed. `seal` is the saved cluster's.
     async fn check(&mut self, seal: &Seal) -> Result<()>;
     /// Called once their tenants are back, and again if the restore is cut short.
-    async fn restore(&mut self, seal: &Seal, saved: &Catalog) -> Result<()>;
+    async fn restore(&mut self, seal: &Seal) -> Result<()>;
 }
 
 pub struct Saved {
@@ -108,10 +107,8 @@ pub async fn save(
     archive.start_file(ORIGIN_FILE, SimpleFileOptions::default())?;
     serde_json::to_writer(&mut archive, &origin)?;
     archive.start_file(RECORDS_FILE, SimpleFileOptions::default().large_file(true))?;
-    if catalog.version >= VERSIONED_SINCE {
-        serde_json::to_writer(&mut archive, "this backup needs a newer release")?;
-        archive.start_file(VERSIONED_RECORDS_FILE, SimpleFileOptions::default().large_file(true))?;
-    }
+    serde_json::to_writer(&mut archive, "this backup needs a newer release")?;
+    archive.start_file(VERSIONED_RECORDS_FILE, SimpleFileOptions::default().large_file(true))?;
     archive.write_all(&serde_json::to_vec(&text)?)?;
     let copied = folder.fill(&store, catalog.uploads().collect()).await;
     let (copied, lost) = copied.with_context(|| format!("copying code to {}", folder.0.display()))?;
@@ -301,7 +298,7 @@ pub async fn restore(
     restore.write().await?;
     let hours = config.settings.log_retention_hours;
     let lengthened = retentions::lengthen(&etcd, &catalog, &old_bucket, &old_seal, hours).await?;
-    events.restore(&old_seal, &saved).await.context(EVENTS_FAILED)?;
+    events.restore(&old_seal).await.context(EVENTS_FAILED)?;
     inheritance::forget(store.bucket()?).await?;
     restore.finish(&restored_key, identity).await?;
     Ok(Restored::Now { catalog: saved, has_logs, lengthened })

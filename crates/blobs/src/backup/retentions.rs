@@ -10,7 +10,7 @@ use catalog::seal::Seal;
 use catalog::{Change, Etcd, Mirror};
 use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
-use model::{Account, Catalog, LogGroup, LogGroupTag, LogId, TenantId};
+use model::{Account, Catalog, LogGroup, LogId, TenantId};
 use wire::{report_failure, unix_ms};
 
 /// Beneath it is a folder for each tenant, whose last object counts.
@@ -37,7 +37,6 @@ pub async fn keep_recording(bucket: Bucket, seal: Seal, mirror: Mirror) {
         // An old copy of the catalog must not replace a newer record.
         while let Some(tenant) = changed.first()
             && let Ok(catalog) = mirror.catch_up().await
-            && catalog.version >= LogGroupTag::SINCE
             && !catalog.is_being_restored
         {
             if let Some(account) = catalog.accounts.get(tenant)

@@ -81,11 +81,9 @@ impl blobs::backup::Events for SavedEvents {
         Ok(())
     }
 
-    async fn restore(&mut self, seal: &Seal, saved: &Catalog) -> Result<()> {
+    async fn restore(&mut self, seal: &Seal) -> Result<()> {
         let Some((archive, stores, _)) = &mut self.checked else { return Ok(()) };
-        // A cluster whose stores alone have started has no version yet.
-        let version = wire::learned_cluster_version().unwrap_or(saved.version);
-        stores.restore(&mut events_in(archive)?, seal, version).await
+        stores.restore(&mut events_in(archive)?, seal).await
     }
 }
 

@@ -110,7 +110,7 @@ impl Settings {
         if let Some(target) = self.integrations.dead_letter_target(named, account, &version.role)? {
             Arc::make_mut(&mut version.integrations).dead_letter_target = target;
         }
-        integrations::check_one_failure_target(function)
+        Ok(())
     }
 
     fn apply_to_version(&self, version: &mut Version) -> Result<()> {

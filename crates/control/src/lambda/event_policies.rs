@@ -90,7 +90,7 @@ async fn save(
         let answer = describe(named, &key(named), &policy);
         let function = named.function_in(account)?;
         function.event_policies.insert(key(named), policy);
-        super::integrations::check_one_failure_target(function)?;
+
         Ok(Json(answer))
     };
     named.caller.edit(edit).await

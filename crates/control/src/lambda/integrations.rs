@@ -2,15 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use model::{Account, Destination, Function, Integrations, ProtocolVersion, VpcConfig};
+use model::{Account, Destination, Integrations, VpcConfig};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::event_policies::{check_role, destination};
 use super::named::Named;
 use crate::error::{Error, Result};
-
-const TWO_FAILURE_TARGETS_FROM: ProtocolVersion = ProtocolVersion(11);
 
 #[derive(Deserialize)]
 #[serde(rename_all = "PascalCase")]
@@ -90,23 +88,6 @@ fn is_same(one: &VpcConfig, other: &VpcConfig) -> bool {
         )
     });
     one == other
-}
-
-/// Until cluster version 11 a failed event leaves one record, so one of two different targets would get nothing.
-pub fn check_one_failure_target(function: &Function) -> Result<()> {
-    let Some(target) = &function.latest.integrations.dead_letter_target else { return Ok(()) };
-    if wire::cluster_version() < TWO_FAILURE_TARGETS_FROM
-        && function
-            .event_policies
-            .values()
-            .any(|policy| policy.on_failure.as_ref().is_some_and(|it| it != target))
-    {
-        return Err(Error::invalid(
-            "A function can't have both a DeadLetterConfig and another OnFailure destination until the operator finishes the \
-             cluster's upgrade.",
-        ));
-    }
-    Ok(())
 }
 
 pub fn describe(integrations: &Integrations, own_arn: &str, described: &mut Value) {

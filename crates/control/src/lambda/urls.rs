@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::http::StatusCode;
 use axum::routing::get;
-use model::{Cors, Function, FunctionUrl, ProtocolVersion, Qualifier, Version};
+use model::{Cors, Function, FunctionUrl, Qualifier, Version};
 use rand::distr::{Alphanumeric, SampleString};
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
@@ -17,8 +17,6 @@ use crate::{Routes, timestamp};
 
 /// They go into the headers of answers.
 const CORS_BYTES: usize = 4096;
-/// Older front-ends would take such a URL for a public one.
-const NEEDS_PERMISSION_FROM: ProtocolVersion = ProtocolVersion(11);
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -103,9 +101,7 @@ impl Request {
     /// Every request that Lambda would accept gets Lambda's rule. It would accept neither one from `deploy`, whose file says
     /// who may call, nor a function with no role.
     fn needs_permission(&self, version: &Version) -> bool {
-        self.alias_revision_id.is_none()
-            && !iam::is_none(&version.role)
-            && wire::cluster_version() >= NEEDS_PERMISSION_FROM
+        self.alias_revision_id.is_none() && !iam::is_none(&version.role)
     }
 
     /// `deploy` must not call a URL public that lacks its permission.

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use axum::http::StatusCode;
 use function_logs::LogQuery;
-use model::{Account, LogGroup, LogGroupTag, Tags};
+use model::{Account, LogGroup, Tags};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use wire::unix_ms;
@@ -84,9 +84,8 @@ pub async fn serve(caller: &Caller, operation: &str, body: &[u8]) -> Result<Valu
             edit(&put).await
         }
         "DeleteRetentionPolicy" => {
-            let still_holds = |_: &u32| wire::cluster_version() >= LogGroupTag::SINCE;
             let remove = |group: &mut LogGroup| {
-                group.removed_retention_days = group.kept_days().filter(still_holds);
+                group.removed_retention_days = group.kept_days();
                 Ok(_ = group.retention_days.take())
             };
             edit(&remove).await

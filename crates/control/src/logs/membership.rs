@@ -50,12 +50,6 @@ pub fn functions_of<'a>(account: &'a Account, identifier: &'a str) -> Result<Vec
 
 /// Leaves out the lines that their groups' deletion or retention hides. With a `group`, also those that another group shows.
 pub fn restrict(query: &mut LogQuery, account: &Account, group: Option<&str>) {
-    if wire::cluster_version() < LogGroupTag::SINCE {
-        let oldest = oldest_untagged(account, &query.function, &present_group(account, &query.function));
-        query.from_ms = query.from_ms.max(Some(oldest).filter(|oldest| *oldest > 0));
-        query.also.clear();
-        return;
-    }
     let group = group.map(name_in);
     query.groups = readable_limits(account, &query.function, group);
     for (function, limits) in &mut query.also {
@@ -65,14 +59,12 @@ pub fn restrict(query: &mut LogQuery, account: &Account, group: Option<&str>) {
 
 /// Also leaves out the lines that a function's own group only shows for another, whose deletion and retention govern them.
 pub fn restrict_to_members(query: &mut LogQuery, account: &Account, group: &str) {
-    if wire::cluster_version() >= LogGroupTag::SINCE {
-        let limits = |function| GroupLimits {
-            others: Limit::NOTHING,
-            ..limits_of(account, function, unix_ms(), |it| it == group)
-        };
-        query.groups = limits(&query.function);
-        query.also.iter_mut().for_each(|(function, groups)| *groups = limits(function));
-    }
+    let limits = |function| GroupLimits {
+        others: Limit::NOTHING,
+        ..limits_of(account, function, unix_ms(), |it| it == group)
+    };
+    query.groups = limits(&query.function);
+    query.also.iter_mut().for_each(|(function, groups)| *groups = limits(function));
 }
 
 fn readable_limits(account: &Account, function: &str, group: Option<&str>) -> GroupLimits {
@@ -155,12 +147,6 @@ fn first_group(account: &Account, function: &str) -> String {
 
 /// Call this before a published version is deleted, or with `None` before all are. Their untagged lines stay in their groups.
 pub fn keep_groups_of_versions(account: &mut Account, function: &str, number: Option<u32>) {
-    if wire::cluster_version() >= LogGroupTag::SINCE {
-        record_groups_of_versions(account, function, number);
-    }
-}
-
-fn record_groups_of_versions(account: &mut Account, function: &str, number: Option<u32>) {
     let Some(present) = account.functions.get(function) else { return };
     let (first, mut groups) = (first_group(account, function), BTreeMap::<_, Vec<u32>>::new());
     let doomed = present.published.iter().filter(|(own, _)| number.is_none_or(|number| number == **own));
@@ -223,14 +209,14 @@ pub fn keep_hidden(
         hidden_before_unix_ms,
         ..LogGroup::default()
     };
-    let is_tagging = wire::cluster_version() >= LogGroupTag::SINCE;
+
     // It may be made again with another group.
-    let leaves_created_group = next.is_none() && is_tagging && is_created(account, &present);
+    let leaves_created_group = next.is_none() && is_created(account, &present);
     if !leaves_created_group && present == next.unwrap_or_else(|| own_group(function)) {
         return Ok(());
     }
     let hidden = oldest_untagged(account, function, &present);
-    if account.functions.contains_key(function) && is_tagging {
+    if account.functions.contains_key(function) {
         let name = format!("{FORMER}{function}:{present}");
         let earlier = account.resource::<LogGroup>(&name);
         let first = earlier.map_or(now, |it| it.created_unix_ms.min(now));
@@ -341,7 +327,7 @@ mod tests {
         assert_eq!((limits.untagged.oldest_ms, limits.untagged_versions[&one].oldest_ms), (5, 0));
         assert_eq!(stored_limits(&account, 9).unwrap().untagged, Limit::default(), "none is erased");
 
-        record_groups_of_versions(&mut account, "shop", Some(1));
+        keep_groups_of_versions(&mut account, "shop", Some(1));
         Arc::make_mut(account.functions.get_mut("shop").unwrap()).published.clear();
 
         let limits = readable_limits(&account, "shop", None);

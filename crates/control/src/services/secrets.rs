@@ -30,8 +30,8 @@ pub async fn serve(Call { caller, operation, body, .. }: Call) -> Result<Respons
                     .await
             }
             Operation::Change(change) => {
-                let mut call = secrets::Call::new(request, &region, unix_ms(), &|_, _| true)?;
-                call.cluster_version = wire::cluster_version();
+                let call = secrets::Call::new(request, &region, unix_ms(), &|_, _| true)?;
+
                 let edit = |account: &mut Account| {
                     let answer = change(account, &call)?;
                     check_certificate(account, &call.request.secret_id).map(|()| answer)

@@ -12,16 +12,14 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use event_log::{Action, Inquiry};
 use model::{
-    Account, BrokerAccess, Destination, KafkaTopic, Mapping, MappingSource, ProtocolVersion, Qualifier,
-    ResourceKind, SqsQueue, StartingPosition, TopicEnds, TriggerStatus,
+    Account, BrokerAccess, Destination, KafkaTopic, Mapping, MappingSource, Qualifier, ResourceKind,
+    SqsQueue, StartingPosition, TopicEnds, TriggerStatus,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
-use super::{
-    NEW_SYNTAX_FROM, Others, Tag, add_tags, function_arn, milliseconds, seconds, statuses, without_nulls,
-};
+use super::{Others, Tag, add_tags, function_arn, milliseconds, seconds, statuses, without_nulls};
 use crate::caller::Caller;
 use crate::error::{Error, Result, within_quota};
 use crate::request::{Body, Paging, Path, Query, in_range, no_longer_than};
@@ -34,8 +32,6 @@ const MAX_BROKERS: usize = 10;
 const TOPIC_ENDS_TIMEOUT: Duration = Duration::from_secs(8);
 const TOPIC_ENDS_RETRIES: usize = 12;
 const TOPIC_ENDS_RETRY_INTERVAL: Duration = Duration::from_millis(250);
-const TOPIC_ENDS_FROM: ProtocolVersion = ProtocolVersion(11);
-const DEFAULT_WINDOW_FROM: ProtocolVersion = ProtocolVersion(11);
 /// Longer than a poller's request for messages lasts.
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 const STOP_CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -218,11 +214,6 @@ impl Settings {
             if matches!(mapping.source, MappingSource::Kafka(_)) && !filters.are_on_value_only() {
                 return Err(Error::invalid("A Kafka mapping can filter only on value."));
             }
-            if filters.has_dotted_names() && wire::cluster_version() < NEW_SYNTAX_FROM {
-                return Err(Error::invalid(
-                    "A filter's names can't have dots until the operator finishes the cluster's upgrade. Nest them instead.",
-                ));
-            }
         }
         if let Some(types) = &self.function_response_types {
             if types.iter().any(|it| it != REPORT_FAILURES) {
@@ -281,8 +272,7 @@ async fn create(caller: Caller, Body(request): Body<Creation>) -> Result<(Status
     let mut mapping = Mapping {
         function: super::function_of(&caller, name)?,
         batch_size: if matches!(source, MappingSource::Sqs(_)) { 10 } else { 100 },
-        has_default_window: matches!(source, MappingSource::Kafka(_))
-            && wire::cluster_version() >= DEFAULT_WINDOW_FROM,
+        has_default_window: matches!(source, MappingSource::Kafka(_)),
         source,
         access: BTreeMap::new(),
         is_enabled: true,
@@ -301,7 +291,6 @@ async fn create(caller: Caller, Body(request): Body<Creation>) -> Result<(Status
     };
     if let MappingSource::Kafka(topic @ KafkaTopic { start: StartingPosition::Latest(_), .. }) =
         &mapping.source
-        && wire::cluster_version() >= TOPIC_ENDS_FROM
     {
         caller.rehearse(&[], |account| add(account, &mapping)).await?;
         let ends = topic_ends(&caller, &mapping).await?;

@@ -32,9 +32,6 @@ use crate::error::{Error, Result};
 use crate::request::in_range;
 use crate::{Control, Routes};
 
-/// Until this cluster version, a dispatcher of release 0.3.0 may have to read a schedule or a filter.
-const NEW_SYNTAX_FROM: model::ProtocolVersion = model::ProtocolVersion(11);
-
 const PAGE: usize = 100;
 
 pub fn routes() -> Routes {

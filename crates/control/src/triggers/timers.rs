@@ -5,7 +5,7 @@ use schedules::{Calendar, DEFAULT_MAX_AGE_S, DEFAULT_RETRIES};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
-use super::{NEW_SYNTAX_FROM, function_of, invalid};
+use super::{function_of, invalid};
 use crate::caller::Caller;
 use crate::error::{Error, Result};
 use crate::request::in_range;
@@ -30,12 +30,6 @@ pub fn timer(caller: &Caller, old: Option<&Timer>, timing: &Timing) -> Result<Ti
         ..Timer::default()
     };
     let calendar = calendar(&timer)?;
-    if calendar.is_new_syntax() && wire::cluster_version() < NEW_SYNTAX_FROM {
-        let expression = &timing.expression;
-        return Err(invalid(format!(
-            "'{expression}' can't be used until the operator finishes the cluster's upgrade."
-        )));
-    }
     if old.is_none() && calendar.is_one_time() {
         timer.since_unix_ms -= LATE_ARRIVAL_MS;
     }

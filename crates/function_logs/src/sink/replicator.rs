@@ -11,7 +11,7 @@ use super::queue::Queue;
 use crate::batch::shipments;
 use crate::messages::Request;
 use crate::router::{Peer, Router};
-use crate::tuning::{REPLICAS_SINCE, REPLICATIONS_AT_ONCE};
+use crate::tuning::REPLICATIONS_AT_ONCE;
 
 pub struct Replicator {
     /// In order of preference.
@@ -39,7 +39,7 @@ impl Replicator {
     /// Sends what is new, and waits for nothing.
     pub fn replicate(&mut self, queue: &mut Queue) {
         let is_linked = |peer: &&Arc<Peer>| *peer.is_linked.borrow();
-        let best = self.peers.iter().find(is_linked).filter(|_| wire::cluster_version() >= REPLICAS_SINCE);
+        let best = self.peers.iter().find(is_linked);
         let (Some(best), Ok(turn)) = (best, self.turns.clone().try_acquire_owned()) else { return };
         let mut calls = Vec::new();
         if let Some((last, link)) = &self.chosen

@@ -10,7 +10,7 @@ use protocol::{HostLeases, WorkerHosts};
 
 use super::{Life, Witness};
 use crate::batch::Source;
-use crate::tuning::{LEASE_BEFORE_START, OWNER_AWAITED_TICKS, RECENT_LEASES_SINCE};
+use crate::tuning::{LEASE_BEFORE_START, OWNER_AWAITED_TICKS};
 
 /// Each answer has the hosts whose owners answer at once.
 pub trait AskOwners: Send + Sync {
@@ -42,8 +42,7 @@ impl LastLeases {
         life: &mut Life,
         catalog: &Catalog,
     ) -> bool {
-        let Some(listed_ms) = life.listed_ms.filter(|_| wire::cluster_version() >= RECENT_LEASES_SINCE)
-        else {
+        let Some(listed_ms) = life.listed_ms else {
             return true;
         };
         // The worker's clock may be ahead, and this node may have been slow to hear it.

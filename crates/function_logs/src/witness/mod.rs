@@ -65,8 +65,6 @@ struct Life {
     is_settled: bool,
     /// This node has written its notices.
     is_announced: bool,
-    /// Release 0.2.0's workers are silent when idle, so their silence means nothing after a restart.
-    has_heartbeat: bool,
     /// Counted, so that a pause of this node is not taken for the worker's silence.
     silent_ticks: u32,
 }
@@ -85,12 +83,7 @@ impl Witness {
         let ((file, saved), mut workers) =
             (StateFile::open::<Saved>(path), BTreeMap::<_, VecDeque<_>>::new());
         for (source, id, is_settled) in saved {
-            workers.entry(source).or_default().push_back(Life {
-                id,
-                is_settled,
-                has_heartbeat: true,
-                ..Life::default()
-            });
+            workers.entry(source).or_default().push_back(Life { id, is_settled, ..Life::default() });
         }
         Self { workers: workers.into(), file }
     }
@@ -99,20 +92,14 @@ impl Witness {
         let lives = || {
             let workers = self.lock();
             let lives = workers.iter().flat_map(|(source, lives)| lives.iter().map(|life| (*source, life)));
-            let lives = lives.filter(|(_, life)| life.has_heartbeat);
+
             Saved::from_iter(lives.map(|(source, it)| (source, it.id, it.is_settled || it.is_announced)))
         };
         self.file.save(lives).await;
     }
 
     /// Returns whether there is something new to [save](Self::save).
-    pub fn hear(
-        &self,
-        source: Source,
-        address: Option<IpAddr>,
-        printing: Printing,
-        has_heartbeat: bool,
-    ) -> bool {
+    pub fn hear(&self, source: Source, address: Option<IpAddr>, printing: Printing) -> bool {
         let Printing { life: id, listed_ms, functions, recovered, stopped_life } = printing;
         let (mut workers, listed_ms) = (self.lock(), Some(listed_ms));
         let lives = workers.entry(source).or_default();
@@ -126,7 +113,7 @@ impl Witness {
             }
             lives.iter_mut().for_each(|life| life.is_replaced = true);
             lives.drain(..lives.len().saturating_sub(MAX_LIVES - 1));
-            lives.push_back(Life { id, has_heartbeat, first_heard_ms: wire::unix_ms(), ..Life::default() });
+            lives.push_back(Life { id, first_heard_ms: wire::unix_ms(), ..Life::default() });
         }
         let Some(life) = lives.iter_mut().find(|life| life.id == id && life.listed_ms <= listed_ms) else {
             return false;
@@ -152,7 +139,7 @@ impl Witness {
     fn overdue(&self, tick: u32) -> Vec<(Source, u64)> {
         let is_overdue = |life: &Life| {
             let is_time = !life.is_announced || tick.is_multiple_of(LOST_AFTER_TICKS);
-            life.has_heartbeat && !life.is_settled && life.silent_ticks >= OVERDUE_AFTER_TICKS && is_time
+            !life.is_settled && life.silent_ticks >= OVERDUE_AFTER_TICKS && is_time
         };
         let workers = self.lock();
         let latest = workers.iter().filter_map(|(source, lives)| Some((*source, lives.back()?)));
@@ -284,7 +271,7 @@ mod tests {
         let [functions, recovered] =
             [functions, recovered].map(|names| names.iter().map(|it| (LogId(1), it.to_string())).collect());
         let printing = Printing { life, listed_ms, functions, recovered, stopped_life: Some(STOPPED) };
-        witness.hear(Source::worker("w"), None, printing, true);
+        witness.hear(Source::worker("w"), None, printing);
     }
 
     /// Checks the notices of so many ticks, each with the names of its functions.
@@ -341,12 +328,7 @@ mod tests {
     fn functions_are_told_when_a_silent_worker_turns_out_to_have_stopped_in_order() {
         let witness = &witness();
         let functions = vec![(LogId(1), "busy".into())];
-        witness.hear(
-            Source::worker("w"),
-            None,
-            Printing { life: STOPPED, functions, ..Printing::default() },
-            true,
-        );
+        witness.hear(Source::worker("w"), None, Printing { life: STOPPED, functions, ..Printing::default() });
         expect(witness, LONG, AGREES, &[(SILENT, "busy")]);
 
         hear(witness, 1, 2, &[], &[]);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use model::{HostId, HostOrder, ProtocolVersion};
+use model::{HostId, HostOrder};
 use protocol::*;
 
 use super::Owner;
@@ -15,7 +15,6 @@ use crate::placement::Context;
 use crate::time::{LEASE_TERM, surely_over};
 
 const CALL_AGAIN_AFTER: Duration = Duration::from_millis(250);
-const FORFEITS_FROM: ProtocolVersion = ProtocolVersion(11);
 
 impl Owner {
     pub fn hear(&mut self, message: FromHost, context: &mut Context) {
@@ -206,12 +205,11 @@ impl Owner {
                     (State::Leased(known), State::Leased(run)) => {
                         (run.level, run.cold) = (known.level, known.cold)
                     }
-                    (_, State::Leased(_)) if knows_its_runs && self.catalog.version >= FORFEITS_FROM => self
-                        .order(
-                            index,
-                            HostCommand::Forfeit { seat: number, serial: reported.serial },
-                            context,
-                        ),
+                    (_, State::Leased(_)) if knows_its_runs => self.order(
+                        index,
+                        HostCommand::Forfeit { seat: number, serial: reported.serial },
+                        context,
+                    ),
                     _ => {}
                 }
                 self.seats.set(id, reported.serial, state);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use model::{Epoch, HostId, HostOrder, ProtocolVersion};
+use model::{Epoch, HostId, HostOrder};
 
 use super::Owner;
 use super::member::{Member, MemberIndex};
@@ -12,8 +12,6 @@ use crate::time::{PROOF, at_most};
 use crate::{Effect, Time};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
-/// Before this cluster version, a successor believed a report however old it was.
-const REPORTS_EXPIRE_FROM: ProtocolVersion = ProtocolVersion(10);
 
 #[derive(Clone, Debug, Hash)]
 pub struct LeaderLease {
@@ -132,8 +130,7 @@ impl Owner {
     pub(super) fn may_admit(&self, index: MemberIndex) -> bool {
         let restarted = self.members[index].incarnation_since;
         let by_hosts = self.leader_lease.followed_after > Some(restarted + at_most(PROOF));
-        self.leader_lease.confirmed_after(restarted)
-            || by_hosts && self.catalog.version >= REPORTS_EXPIRE_FROM
+        self.leader_lease.confirmed_after(restarted) || by_hosts
     }
 
     /// The last time after which more than half of a roster still followed us.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use model::{PartitionRecord, ProtocolVersion};
+use model::PartitionRecord;
 
 use super::Owner;
 use super::member::{Member, MemberIndex};
@@ -11,8 +11,6 @@ use crate::spread;
 
 /// A host that is silent this long leaves the roster, so that it stops counting against majorities.
 const ABSENT_AFTER: Duration = Duration::from_secs(30);
-/// Before this cluster version, a successor took the ring for the roster.
-const SMALLER_RINGS_FROM: ProtocolVersion = ProtocolVersion(11);
 
 pub fn is_same(one: &PartitionRecord, other: &PartitionRecord) -> bool {
     one.roster == other.roster && one.ring == other.ring
@@ -75,8 +73,7 @@ impl Owner {
             member.takes_leases() || member.is_on_roster && (!unwanted || may_be_running)
         };
         let on_roster: Vec<_> = self.members.iter().enumerate().map(stays).collect();
-        let may_shrink =
-            self.catalog.version >= SMALLER_RINGS_FROM && self.members.iter().any(Member::takes_leases);
+        let may_shrink = self.members.iter().any(Member::takes_leases);
         let is_stopped = |member: &Member| member.stopping_since.is_some() || member.is_recorded_as_stopped;
         let stopped: Vec<_> = self.ring.iter().map(|&index| is_stopped(&self.members[index])).collect();
         let is_short = spread::may_cap_a_pool(&stopped);

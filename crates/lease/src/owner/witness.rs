@@ -7,7 +7,6 @@
 use std::collections::VecDeque;
 use std::net::IpAddr;
 
-use model::ProtocolVersion;
 use protocol::*;
 
 use super::Owner;
@@ -15,8 +14,6 @@ use super::member::MemberIndex;
 use crate::placement::Context;
 use crate::time::{HEARTBEAT, OWNER_TICK};
 use crate::{CallerId, Effect, Time};
-
-const WITNESSES_FROM: ProtocolVersion = ProtocolVersion(11);
 
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Witnesses {
@@ -55,7 +52,7 @@ impl Witnesses {
 
 impl Owner {
     pub fn needs_witness(&self) -> bool {
-        self.witnesses.machine.is_some() && self.catalog.version >= WITNESSES_FROM
+        self.witnesses.machine.is_some()
     }
 
     pub fn await_witness(&mut self, incoming: Incoming, context: &mut Context) {

@@ -12,9 +12,6 @@ const MASK: u64 = (1 << 56) - 1;
 pub struct LogGroupTag(u64);
 
 impl LogGroupTag {
-    /// From this cluster version on, every worker tags its streams and every control node goes by the tags.
-    pub const SINCE: crate::ProtocolVersion = crate::ProtocolVersion(11);
-
     pub fn of(group: &str) -> Self {
         Self(PortableHash::default().hash64(group.as_bytes()) & MASK)
     }

@@ -127,10 +127,7 @@ impl LogStream {
         Self {
             day: (unix_ms / MS_PER_DAY) as u16,
             version: version.number,
-            id: match version.integrations.log_group.clone().unwrap_or_else(|| version.log_group()).as_str() {
-                "" => Uuid::new_v4(),
-                group => LogGroupTag::of(group).new_stream_id(),
-            },
+            id: LogGroupTag::of(&version.log_group()).new_stream_id(),
             is_json: version.json_logging.is_some(),
         }
     }

@@ -1,7 +1,5 @@
 //! A worker that restarts while its owner has no word from etcd (rule 5).
 
-use model::ProtocolVersion;
-
 use super::cast::*;
 
 /// Whether a checkout can run on each worker, when its caller can reach no other.
@@ -42,14 +40,6 @@ fn a_long_absence_while_etcd_is_down_does_not_make_the_next_restart_fatal() {
         assert_eq!(world.rush(3, secs(3)), 3);
         world.wait(secs(2));
     }
-}
-
-#[test]
-fn but_not_while_a_successor_could_be_of_a_release_whose_reports_never_expire() {
-    let mut world = World::selling(workers(3), 3, 30);
-    world.commit(|catalog| catalog.version = ProtocolVersion::FIRST);
-
-    assert!(!serves_after_restart(world, false));
 }
 
 /// A successor gets only [`A`]'s report. That worker restarts, and the old owner admits it on the word of the others.

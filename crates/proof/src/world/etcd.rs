@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use lease::Time;
-use model::{Allowances, Catalog, PartitionId, PartitionWrite, ProtocolVersion, Revision, StoredPartition};
+use model::{Allowances, Catalog, PartitionId, PartitionWrite, Revision, StoredPartition};
 
 use super::{Event, Node, World};
 
@@ -24,7 +24,7 @@ pub struct Etcd {
 impl Default for Etcd {
     fn default() -> Self {
         // Every rule is in force.
-        let catalog = Arc::new(Catalog { version: ProtocolVersion(u16::MAX), ..Catalog::default() });
+        let catalog = Arc::new(Catalog::default());
         Self { catalog, writes: BTreeMap::new(), watches: BTreeMap::new(), deaf: BTreeMap::new() }
     }
 }
