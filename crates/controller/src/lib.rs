@@ -3,9 +3,11 @@
 
 mod cpu;
 mod memory;
+mod memory_reading;
 mod pids;
 pub mod tuning;
 
 pub use cpu::{CpuController, CpuSample};
 pub use memory::{Holding, MemoryController, MemoryDecision, MemorySample, choose_victim};
+pub use memory_reading::{MemoryReading, MemoryReadings, WorkerMemory};
 pub use pids::{PidController, PidLimits, PidReclaim, PidSample};

@@ -17,6 +17,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use controller::MemoryReading;
 use hosts::Hosts;
 pub use hosts::Seat;
 use lease::Time;
@@ -24,7 +25,7 @@ use lease::host::HostEffect;
 use lease::table::Table;
 use ledger::Ledger;
 use memory::Memory;
-pub use memory::MemoryReading;
+pub use memory::is_memory_tight;
 use model::{HostId, Language, Outcome, PlacementId, Version, VersionId, ZoneId};
 use pool::SandboxPool;
 use protocol::*;

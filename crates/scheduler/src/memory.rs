@@ -12,7 +12,7 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
-use controller::Holding;
+use controller::{Holding, MemoryReading};
 use lease::budget::{Class, Rank, Reclaimable, Shares};
 use lease::table::Table;
 use lease::tuning::{IN_USE_FOR, ROOM_PER_START, START_BACKOFF, UNUSED_AFTER};
@@ -23,35 +23,13 @@ use protocol::Capacity;
 use crate::pool::SandboxPool;
 use crate::{SandboxId, Scheduler, StopReason, WorkerEffect};
 
-/// In bytes.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct MemoryReading {
-    /// What this worker's sandboxes may use.
-    pub budget: u64,
-    /// What tenants' shares are divided from. It is less than the budget when other programs have the machine's memory.
-    /// Memory that is in no tenant's account does not lower it, or small tenants would be blamed for that memory.
-    pub capacity: u64,
-    /// What is left of the budget. It is negative when sandboxes must give memory up.
-    pub free: i64,
-    /// What must be freed at any cost.
-    pub critical_shortfall: u64,
-    /// The tenant that is waiting for that.
-    pub starved: Option<TenantId>,
-    /// How many of one tenant's starts the machine has room for until the next reading, with those since the last but one.
-    pub max_starts: Option<u32>,
-    /// The most that is kept `free` for starts to grow into, so that they leave the machine's reserve to runs.
-    pub max_start_room: u64,
+/// While this is false nothing is evicted or refused, so processes need not be measured.
+pub fn is_memory_tight(reading: &MemoryReading) -> bool {
+    !is_plenty(reading, reading.free.max(0).unsigned_abs())
 }
 
-impl MemoryReading {
-    /// While this is false nothing is evicted or refused, so processes need not be measured.
-    pub fn is_tight(&self) -> bool {
-        !self.is_plenty(self.free.max(0).unsigned_abs())
-    }
-
-    fn is_plenty(&self, free: u64) -> bool {
-        budget::leaves_headroom(self.budget, free) && free >= self.max_start_room
-    }
+fn is_plenty(reading: &MemoryReading, free: u64) -> bool {
+    budget::leaves_headroom(reading.budget, free) && free >= reading.max_start_room
 }
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -162,7 +140,7 @@ impl Scheduler {
         self.ledger.measure_payloads(bytes_by_tenant);
     }
 
-    /// Acts on a new reading. If it [is tight](MemoryReading::is_tight), measure the processes first.
+    /// Acts on a new reading. If it [is tight](is_memory_tight), measure the processes first.
     pub fn review_memory(&mut self, reading: MemoryReading, now: Time, out: &mut Vec<WorkerEffect>) {
         let shares = Shares::new(self.ledger.bytes_by_tenant().values().copied(), reading.capacity);
         let shortfall = reading.free.min(0).unsigned_abs();
@@ -174,8 +152,11 @@ impl Scheduler {
         }
         let free = reading.free.saturating_add_unsigned(freed);
 
-        self.memory.refused =
-            if reading.is_tight() { self.tenants_without_headroom(free, shares, now) } else { Vec::new() };
+        self.memory.refused = if is_memory_tight(&reading) {
+            self.tenants_without_headroom(free, shares, now)
+        } else {
+            Vec::new()
+        };
         if freed < reading.critical_shortfall {
             self.kill_hog(reading.critical_shortfall - freed, reading, out);
         }
@@ -187,7 +168,8 @@ impl Scheduler {
         });
         self.memory.capacity = Capacity {
             used_memory_percent: 100 - (free * 100 / reading.budget.max(1)).min(100) as u8,
-            is_short_of_memory: reading.is_tight() && !reading.is_plenty(free + self.unused_bytes(now)),
+            is_short_of_memory: is_memory_tight(&reading)
+                && !is_plenty(&reading, free + self.unused_bytes(now)),
             is_out_of_memory: !self.memory.refused.is_empty(),
             memory_mb: (reading.budget >> 20).try_into().unwrap_or(u32::MAX),
             ..Capacity::default()

@@ -64,7 +64,7 @@ impl<B: Backend> Worker<B> {
             let payload_bytes = payloads.iter().map(|(_, bytes)| bytes).sum();
             let Some(mut reading) = self.backend.memory(payload_bytes, None) else { return };
             self.state.borrow_mut().dying.review_shutdowns(reading.free < reading.max_start_room as i64);
-            let is_tight = reading.is_tight();
+            let is_tight = scheduler::is_memory_tight(&reading);
             if is_tight {
                 let dying = self.measure_sandboxes(reading.free < 0).await;
                 let accounted = self.state.borrow().scheduler.measured_bytes() + dying;

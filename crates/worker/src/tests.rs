@@ -16,7 +16,7 @@ use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 
 use super::*;
-use crate::backend::{Monitor, Sandbox, Template};
+use crate::backend::{CodeSource, Logs, Monitor, Readings, Sandbox, Starts, Template};
 use crate::permits::PermitRequests;
 
 const HOST: HostId = HostId(7);
@@ -44,14 +44,23 @@ struct FakeSandbox {
 }
 
 impl Backend for Fake {
+    fn set_guard(&self, time: Option<Time>) {
+        self.guard_fires_at.set(time);
+    }
+}
+
+impl CodeSource for Fake {
     type Code = ();
-    type Template = FakeSandbox;
-    type Sandbox = FakeSandbox;
-    type Monitor = FakeSandbox;
 
     async fn fetch(&self, _: &Arc<Version>) -> Result<(), Refusal> {
         self.code_arrives.acquire().await.map(drop).map_err(|_| Refusal::CodeUnavailable)
     }
+}
+
+impl Starts for Fake {
+    type Template = FakeSandbox;
+    type Sandbox = FakeSandbox;
+    type Monitor = FakeSandbox;
 
     async fn start(
         &self,
@@ -81,17 +90,17 @@ impl Backend for Fake {
     ) -> Result<FakeSandbox, StartError> {
         unreachable!("no version here has a template")
     }
+}
 
+impl Logs for Fake {}
+
+impl Readings for Fake {
     fn cores(&self) -> usize {
         1
     }
 
     fn start_permits(&self) -> usize {
         1
-    }
-
-    fn set_guard(&self, time: Option<Time>) {
-        self.guard_fires_at.set(time);
     }
 
     fn memory(&self, _: u64, accounted: Option<u64>) -> Option<MemoryReading> {

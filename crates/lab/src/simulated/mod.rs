@@ -25,7 +25,7 @@ use tokio::net::TcpStream;
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 use wire::now;
-use worker::backend::{Backend, Monitor, Sandbox, Template};
+use worker::backend::{Backend, CodeSource, Logs, Monitor, Readings, Sandbox, Starts, Template};
 
 use crate::probe::{self, Receipt, Witness};
 
@@ -75,14 +75,23 @@ impl Timer {
 }
 
 impl Backend for Simulated {
+    fn set_guard(&self, time: Option<Time>) {
+        self.guard.set(time, now());
+    }
+}
+
+impl CodeSource for Simulated {
     type Code = ();
-    type Template = NoProcess;
-    type Sandbox = Timer;
-    type Monitor = NoProcess;
 
     async fn fetch(&self, _: &Arc<Version>) -> Result<(), Refusal> {
         Ok(())
     }
+}
+
+impl Starts for Simulated {
+    type Template = NoProcess;
+    type Sandbox = Timer;
+    type Monitor = NoProcess;
 
     async fn start(
         &self,
@@ -120,17 +129,17 @@ impl Backend for Simulated {
         sleep(TEMPLATE_BUILD_TIME).await;
         Ok(NoProcess::default())
     }
+}
 
+impl Logs for Simulated {}
+
+impl Readings for Simulated {
     fn cores(&self) -> usize {
         CORES_PER_HOST * self.hosts.max(1)
     }
 
     fn start_permits(&self) -> usize {
         START_PERMITS_PER_HOST * self.hosts.max(1)
-    }
-
-    fn set_guard(&self, time: Option<Time>) {
-        self.guard.set(time, now());
     }
 
     fn memory(&self, _: u64, _: Option<u64>) -> Option<MemoryReading> {

@@ -51,7 +51,7 @@ impl World {
         let reading =
             MemoryReading { budget, capacity: budget, free, critical_shortfall, ..Default::default() };
         self.schedule(node, |scheduler, now, out| {
-            if reading.is_tight() {
+            if scheduler::is_memory_tight(&reading) {
                 sizes.into_iter().for_each(|(id, bytes)| scheduler.measured(id, bytes));
             }
             scheduler.review_memory(reading, now, out);

@@ -1,43 +1,47 @@
 //! A worker's means of making sandboxes, and of killing them all.
 
+mod blank;
+mod init_process;
+
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io;
 use std::net::{Ipv4Addr, TcpListener};
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream as BlockingStream;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, Weak};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
-use anyhow::{Context, anyhow};
+use anyhow::Context;
+pub use blank::Blank;
 use controller::{PidLimits, PidReclaim};
 use image::Image;
-use init::{EgressPolicy, Keeper, PlatformAccess, Setup, SpawnRequest, Spawners};
+use init::{EgressPolicy, Setup, SpawnRequest, Spawners};
+use init_process::read_receipt;
+pub(crate) use init_process::{Init, receipt};
 use linux::cgroup::{Cgroup, Memory, OwnedCgroup};
-use linux::{cgroup, message, sys};
-use model::{CodeHash, NodeConfig, Outcome, Runtime, TenantId, Version, limits};
+use linux::{cgroup, message};
+use model::{CodeHash, NodeConfig, Outcome, Runtime, TenantId, Version};
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::process::{PidfdGetfdFlags, Resource, Rlimit, getrlimit, pidfd_getfd, setrlimit};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
-use tokio::io::unix::AsyncFd;
-use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::UnixStream;
 use tokio::sync::Semaphore;
 
-use crate::class_archive::{ClassArchives, Sharing};
+use crate::class_archive::ClassArchives;
 use crate::compile_cache::CompileCaches;
 use crate::freezer::Freezer;
 use crate::kernel_memory::KernelMemory;
 use crate::kill_order::{KillOrder, KillOrderTable};
-use crate::launch::{self, Folders, find_extensions};
+use crate::launch::Folders;
 use crate::resources::Resources;
 use crate::runtime::InstalledRuntime;
 use crate::template::Cgroups;
 use crate::tmp_space::TmpSpace;
-use crate::{Accounts, LogWriter, Monitor, NetworkGrants, Sandbox};
+use crate::{Accounts, LogWriter, NetworkGrants, Sandbox};
 
 /// Every `mkdir` of a cgroup takes one kernel lock. More builders would only make clones and thaws wait longer for it.
 const CGROUP_BUILDERS: usize = 2;
@@ -510,193 +514,4 @@ impl Inner {
     fn spares(&self) -> MutexGuard<'_, Vec<Spare>> {
         self.spares.lock().expect("no builder panics")
     }
-}
-
-/// A sandbox that is ready for any function of one tenant.
-pub struct Blank {
-    machine: Machine,
-    tenant: TenantId,
-    is_template: bool,
-    init: Arc<Init>,
-    channel: UnixStream,
-    output: BlockingStream,
-    cgroup: Arc<OwnedCgroup>,
-    init_cgroup: Arc<OwnedCgroup>,
-    tmp: OwnedFd,
-}
-
-impl Blank {
-    pub fn monitor(&self) -> Monitor {
-        Monitor::new(self.cgroup.clone())
-    }
-
-    /// As [`Machine::start`].
-    pub async fn start(
-        self,
-        version: &Version,
-        folders: Folders<'_>,
-        log: LogWriter,
-    ) -> Result<Sandbox, StartError> {
-        // An extension that answers the invokes itself would not read the cache.
-        let has_extensions = find_extensions(version, folders).is_some();
-        let machine = self.machine.clone();
-        let mut sharing = Sharing::of(machine.class_archives(), version, folders);
-        let mut sandbox = self.launch(version, folders, log, |launch| sharing.add_to(launch)).await?;
-        let compile_cache = machine.compile_caches().get(version).filter(|_| !has_extensions);
-        if let Some(offered) =
-            sharing.during(sandbox.await_init(compile_cache)).await.map_err(StartError::Init)?
-        {
-            sandbox.keep_compile_cache(machine.compile_caches(), version, offered);
-        }
-        sandbox.class_archive = sharing.finish(machine, version, folders);
-        if !has_extensions && !launch::uses_runtime_api(version) {
-            sandbox.allow_mailbox();
-        }
-        Ok(sandbox)
-    }
-
-    pub(crate) fn init(&self) -> Arc<Init> {
-        self.init.clone()
-    }
-
-    /// Starts the runtime, and does not wait for it.
-    pub(crate) async fn launch(
-        mut self,
-        version: &Version,
-        folders: Folders<'_>,
-        log: LogWriter,
-        adjust: impl FnOnce(&mut init::Launch),
-    ) -> anyhow::Result<Sandbox> {
-        assert_eq!(version.tenant, self.tenant, "a blank sandbox belongs to one tenant");
-        let machine = &self.machine.0;
-        let account = machine.accounts.open(version, self.cgroup.clone(), self.init_cgroup);
-        let access = PlatformAccess { relay: machine.api_listener.local_addr()?, key: account.key };
-        machine.tmp_space.admit(self.tmp, &self.cgroup, version)?;
-        let memory_limit = machine.tmp_space.first_limit(&self.cgroup, version);
-        let mut launch = if version.container.is_some() {
-            launch::describe_container(version, folders, &machine.region, access, memory_limit)?
-        } else {
-            let runtime = self.machine.runtime(version.runtime, version.image().map(|image| image.hash));
-            let runtime = runtime.with_context(|| format!("this machine lacks {}", version.runtime))?;
-            launch::describe(version, folders, &runtime, &machine.region, access, memory_limit)?
-        };
-        launch::log_to(&mut launch, log.stream(), version);
-        adjust(&mut launch);
-        self.channel.write_all(&message::encode(&launch)).await.context("the blank sandbox is dead")?;
-        self.init.keep_network_figures(receipt(&self.channel).await?);
-
-        if !self.is_template {
-            let cgroup = self.cgroup.clone();
-            // If this fails, only the tenant's own sandboxes suffer.
-            tokio::task::spawn_blocking(move || cgroup.set_cpu_weight(1.0));
-        }
-        machine.kernel_memory.admit(&self.cgroup, Some(&self.init), version.memory_mb);
-        let freezer_handle = machine.freezer.admit(self.cgroup, version.memory_mb, self.is_template);
-        Sandbox::new(version, self.init, self.channel, self.output, log, freezer_handle, account)
-    }
-}
-
-/// A sandbox's pid 1. The kernel ends it only after all the others.
-pub(crate) struct Init {
-    pidfd: AsyncFd<OwnedFd>,
-    pub keeper: Keeper,
-    /// Only a worker without root keeps them.
-    network_figures: OnceLock<[OwnedFd; 2]>,
-}
-
-impl Init {
-    pub fn new(pidfd: OwnedFd, keeper: Keeper) -> io::Result<Self> {
-        Ok(Self { pidfd: sys::watch(pidfd)?, keeper, network_figures: OnceLock::new() })
-    }
-
-    /// Takes what came with its last receipt.
-    pub fn keep_network_figures(&self, received: Vec<OwnedFd>) {
-        if let Ok(figures) = received.try_into() {
-            self.network_figures.get_or_init(|| figures);
-        }
-    }
-
-    /// The sandbox's `/proc/net/sockstat`, and its `sock_diag` socket.
-    pub fn network_figures(&self) -> io::Result<[OwnedFd; 2]> {
-        if let Some([sockstat, sock_diag]) = self.network_figures.get() {
-            return Ok([sockstat.try_clone()?, sock_diag.try_clone()?]);
-        }
-        let borrow = |fd| pidfd_getfd(self, fd, PidfdGetfdFlags::empty());
-        Ok([borrow(init::SOCKSTAT_FD)?, borrow(init::SOCK_DIAG_FD)?])
-    }
-
-    pub fn kill(&self) {
-        // This fails only if it is dead already.
-        let _ = rustix::process::pidfd_send_signal(&self.pidfd, rustix::process::Signal::KILL);
-    }
-
-    pub async fn ended(&self) {
-        // This fails only while the runtime shuts down.
-        let _ = self.pidfd.readable().await;
-    }
-
-    /// Init loses its descriptors as it begins to end. The end itself waits for every other process in the sandbox.
-    pub fn has_begun_to_end(&self) -> bool {
-        let stderr = pidfd_getfd(self, libc::STDERR_FILENO, PidfdGetfdFlags::empty());
-        matches!(stderr, Err(rustix::io::Errno::SRCH | rustix::io::Errno::BADF))
-    }
-
-    /// A `SIGKILL` stays pending until the process is reaped. One from inside the sandbox is never queued.
-    fn has_pending_kill(&self) -> bool {
-        let field = |path: String, name: &str| {
-            let text = std::fs::read_to_string(path).ok()?;
-            text.lines().find_map(|line| Some(line.strip_prefix(name)?.trim().to_owned()))
-        };
-        field(format!("/proc/self/fdinfo/{}", self.pidfd.as_raw_fd()), "Pid:")
-            .and_then(|pid| field(format!("/proc/{pid}/status"), "ShdPnd:"))
-            .and_then(|pending| u64::from_str_radix(&pending, 16).ok())
-            .is_some_and(|pending| pending & (1 << (libc::SIGKILL - 1)) != 0)
-    }
-
-    /// Whether its end is by `SIGKILL`. A no waits for that end. It fails if the kernel can't tell.
-    pub async fn was_killed(&self) -> io::Result<bool> {
-        if sys::wait_status(self)?.is_none() && self.has_pending_kill() {
-            return Ok(true);
-        }
-        loop {
-            match sys::wait_status(self)? {
-                None => tokio::time::sleep(Duration::from_millis(1)).await,
-                Some(status) => {
-                    return Ok([libc::SIGKILL, init::channel::KILLED_EXIT_CODE << 8].contains(&status));
-                }
-            }
-        }
-    }
-}
-
-impl AsFd for Init {
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        self.pidfd.as_fd()
-    }
-}
-
-impl Drop for Init {
-    fn drop(&mut self) {
-        self.kill();
-    }
-}
-
-/// Waits for init to say that it has done a step. Tenant code runs only after the last, so can't forge one.
-pub(crate) async fn receipt(channel: &UnixStream) -> anyhow::Result<Vec<OwnedFd>> {
-    let read = channel.async_io(Interest::READABLE, || read_receipt(channel));
-    tokio::time::timeout(limits::INIT_TIMEOUT, read).await.context("building a sandbox")??
-}
-
-/// A receipt is one zero byte, perhaps with descriptors. Anything else is an error.
-fn read_receipt(channel: impl AsFd) -> io::Result<anyhow::Result<Vec<OwnedFd>>> {
-    let mut text = [0; 1024];
-    let (length, fds) = message::receive_bytes(&channel, &mut text[..1])?;
-    if length == 1 && text[0] == 0 {
-        return Ok(Ok(fds));
-    }
-    let rest = rustix::io::read(&channel, &mut text[1..]).unwrap_or(0);
-    Ok(match length {
-        0 => Err(anyhow!("the sandbox was killed while it was being built")),
-        _ => Err(init::BuildError::parse(text[0], &text[1..][..rest]).into()),
-    })
 }

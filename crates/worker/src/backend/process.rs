@@ -1,0 +1,84 @@
+//! What a backend makes: sandboxes, templates, and monitors of both.
+
+use std::time::Duration;
+
+use model::{Invocation, Outcome};
+use sandbox::{Deadlines, ResponseSink};
+
+/// Dropping one kills it.
+#[expect(async_fn_in_trait, reason = "the worker has one thread, so its futures need not be `Send`")]
+pub trait Sandbox: 'static {
+    type Monitor;
+
+    /// False once it has died or been left in a doubtful state. Its code may be running even so.
+    fn is_usable(&mut self) -> bool;
+
+    fn monitor(&self) -> Self::Monitor;
+
+    /// Its tenant's, for all functions together.
+    fn set_concurrency_limit(&self, _: u32) {}
+
+    /// Returns by the end, and never hands over the payload after the start-by time. A timeout [after](Outcome::after) no
+    /// time at all is proof that the code never saw it.
+    async fn invoke(&mut self, invocation: &Invocation, deadlines: Deadlines) -> Outcome;
+
+    /// The same, but the response may go to `sink` in chunks instead of being in the outcome.
+    async fn invoke_streaming(
+        &mut self,
+        invocation: &Invocation,
+        deadlines: Deadlines,
+        _sink: &impl ResponseSink,
+    ) -> Outcome {
+        self.invoke(invocation, deadlines).await
+    }
+
+    /// Returns when none of its code can run again, which may be long before it is gone.
+    async fn halt(&self) {}
+
+    /// Destroys an idle one. If it has extensions, they may finish until the future ends or is dropped.
+    fn shut_down(self) -> Option<impl Future<Output = ()> + 'static>
+    where
+        Self: Sized,
+    {
+        None::<std::future::Ready<()>>
+    }
+}
+
+/// Dropping one leaves its clones alive.
+pub trait Template: 'static {
+    type Monitor;
+
+    fn is_usable(&self) -> bool;
+
+    fn notes(&self) -> model::TemplateNotes {
+        model::TemplateNotes::default()
+    }
+
+    fn monitor(&self) -> Self::Monitor;
+}
+
+/// Observes or kills a sandbox from outside, while a start or an invoke has the sandbox itself.
+pub trait Monitor: Clone + Send + 'static {
+    /// Without what it shares with its template.
+    fn memory_bytes(&self) -> u64;
+
+    /// For a template or a clone, its share of the memory of that template and all of its clones, living or dead.
+    fn family_share_bytes(&self) -> Option<u64> {
+        None
+    }
+
+    fn cpu_time(&self) -> Duration;
+
+    /// Its processes and threads.
+    fn tasks(&self) -> u64 {
+        0
+    }
+
+    /// Whether it is running or waits for a core. It may block.
+    fn is_runnable(&self) -> bool {
+        false
+    }
+
+    /// It may block.
+    fn kill(&self);
+}

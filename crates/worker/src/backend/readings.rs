@@ -1,0 +1,36 @@
+//! What a worker's machine has, and how much of that is left.
+
+use controller::{MemoryReading, PidReclaim};
+use model::TenantId;
+
+pub trait Readings {
+    /// How many cores its sandboxes can count on.
+    fn cores(&self) -> usize;
+
+    /// How many starts may use the CPU at once.
+    fn start_permits(&self) -> usize;
+
+    /// The tenants that are throttled for using more than their shares, and to how many cores.
+    fn cpu_quotas(&self) -> Vec<(TenantId, f64)> {
+        Vec::new()
+    }
+
+    /// `None` if sandboxes take no memory. The worker's `payload_bytes` count as theirs. `accounted` is the sum of all
+    /// sandboxes' figures, if they were just measured. It tells their memory from the caches that dead ones have left.
+    fn memory(&self, payload_bytes: u64, accounted: Option<u64>) -> Option<MemoryReading>;
+
+    /// The last of the readings of memory, but without `worker_memory_mb`, which is no hard limit.
+    fn machine_memory(&self) -> Option<MemoryReading> {
+        None
+    }
+
+    /// As many as it has open files for.
+    fn max_seats_per_host(&self) -> u16 {
+        u16::MAX
+    }
+
+    /// What one tenant must give up, while the machine is short of pids.
+    fn pid_reclaim(&self) -> Option<PidReclaim> {
+        None
+    }
+}
