@@ -377,6 +377,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [forward_token_repeats_after_a_lost_disk](bugs/forward_token_repeats_after_a_lost_disk.md): GetLogEvents' forward token can repeat lines after a store has lost its disk
 - [forward_token_repeats_after_a_missed_trim](bugs/forward_token_repeats_after_a_missed_trim.md): GetLogEvents' forward token repeated lines after a store had missed a trim
 - [forward_token_skips_late_lines](bugs/forward_token_skips_late_lines.md): GetLogEvents' forward token skipped a batch that was stored after a newer one
+- [frontend_threads_hold_one_connection](bugs/frontend_threads_hold_one_connection.md): A front-end with many threads held one connection on each
 - [frozen_frontend_blocks_uploads](bugs/frozen_frontend_blocks_uploads.md): A frozen front-end blocked uploads through the others
 - [frozen_gate_fills_etcd](bugs/frozen_gate_fills_etcd.md): A node that froze at etcd's gate stopped the two sound members
 - [frozen_worker_reported_as_timeout](bugs/frozen_worker_reported_as_timeout.md): A silent worker was reported as the function's timeout

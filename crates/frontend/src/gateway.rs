@@ -59,6 +59,7 @@ impl Gateway {
         mirror: Mirror,
         events: EventQueue,
         link_thread: Option<LinkThread>,
+        max_calls: usize,
     ) -> anyhow::Result<Self> {
         let identity = wire::Identity::load(config)?;
         Ok(Self {
@@ -73,7 +74,7 @@ impl Gateway {
             keys: Keys::new(&config.topology.region),
             invokes: Invokes::new(config, Links::new(config, &identity, link_thread), events),
             rights_turns: Turns::default(),
-            proxy: Proxy::new(config, &identity),
+            proxy: Proxy::new(config, &identity, max_calls),
             identity,
         })
     }

@@ -11,6 +11,7 @@ mod auth;
 mod body;
 mod calling_function;
 mod console;
+mod descriptors;
 mod directory;
 mod error;
 mod foreign_errors;
@@ -39,24 +40,17 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use catalog::Mirror;
 use event_log::EventQueue;
-use model::{NodeConfig, Role};
-use rustix::process::{Resource, getrlimit};
+use model::NodeConfig;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 
 use crate::admission::accept_queue::{self, AcceptSender, Accepted};
+use crate::descriptors::Shares;
 use crate::gateway::Gateway;
 
-/// For every so many connections that a thread may have, one more may wait for it, where its wait is known. Beyond that
-/// they wait in the kernel's backlog.
-const CONNECTIONS_PER_WAITING: usize = 4;
-/// Connections that have been evicted, and are not closed yet.
-const SPARE_DESCRIPTORS: usize = 256;
-
 pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
-    let count = config.settings.frontend_threads.max(1);
-    let max_connections = connections_per_thread(&config, count);
+    let shares @ Shares { threads: count, connections: max_connections, calls } = Shares::of(&config);
     let mirror = Mirror::start_or_resume(&config).await?;
     mirror.until_version_is_spoken(&config).await?;
     let events = EventQueue::connect(&config)?;
@@ -66,7 +60,7 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
     let (report, mut reports) = mpsc::channel(count);
     let mut threads = Vec::new();
     for index in 0..count {
-        let (handover, arrivals) = accept_queue::channel(max_connections.div_ceil(CONNECTIONS_PER_WAITING));
+        let (handover, arrivals) = accept_queue::channel(shares.waiting());
         threads.push(Thread { handover, load: Arc::default() });
         let (config, mirror, events, report) =
             (config.clone(), mirror.clone(), events.clone(), report.clone());
@@ -74,7 +68,7 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
         std::thread::Builder::new().name(format!("serve-{index}")).spawn(move || {
             let serve = || {
                 wire::event_loop()?.block_on(async {
-                    let gateway = Rc::new(Gateway::new(&config, mirror, events, link_thread)?);
+                    let gateway = Rc::new(Gateway::new(&config, mirror, events, link_thread, calls)?);
                     let _ = report.try_send(Ok(()));
                     // As a task, it waits for the thread's other tasks whenever it yields.
                     tokio::task::spawn_local(server::serve(gateway, arrivals, max_connections)).await?;
@@ -142,18 +136,6 @@ async fn deal(listener: TcpListener, threads: Vec<Thread>, until: impl Future) -
         hand_over(socket, peer).await?;
     }
     Ok(())
-}
-
-/// Clients may have all the descriptors that the node's own links will never need.
-fn connections_per_thread(config: &NodeConfig, threads: usize) -> usize {
-    let descriptors = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
-    let count = |role| config.topology.with_role(role).count();
-    let links = count(Role::Worker)
-        + count(Role::Placement)
-        + count(Role::Control) * proxy::MAX_CALLS * model::operations::Lane::COUNT;
-    let spare = (descriptors.saturating_sub(64) / threads).saturating_sub(links + SPARE_DESCRIPTORS);
-    (spare / (CONNECTIONS_PER_WAITING + 1) * CONNECTIONS_PER_WAITING)
-        .clamp(1, config.settings.frontend_thread_connections.max(1))
 }
 
 #[cfg(test)]

@@ -27,7 +27,7 @@ pub fn spawn_link_threads(config: &NodeConfig) -> anyhow::Result<Vec<LinkThread>
     (0..link_thread_count(config)).map(spawn).collect()
 }
 
-fn link_thread_count(NodeConfig { topology, settings, .. }: &NodeConfig) -> usize {
+pub fn link_thread_count(NodeConfig { topology, settings, .. }: &NodeConfig) -> usize {
     let peers = topology.with_role(Role::Worker).count() + topology.with_role(Role::Placement).count();
     let is_worthwhile = peers >= MIN_PEERS_TO_SHARE && settings.frontend_threads >= THREADS_PER_LINK_THREAD;
     let by_default =

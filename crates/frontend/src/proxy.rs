@@ -29,8 +29,10 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::gateway::{REQUEST_ID, header_of};
 use crate::route;
 
-/// Calls in flight from one thread, in each lane. A tenant's further calls wait their turn behind its own.
+/// Calls in flight from one thread, in each lane, if its open files allow. A tenant's further calls wait their turn behind its own.
 pub(crate) const MAX_CALLS: usize = 64;
+/// So that neither one tenant nor the operator can fill a lane.
+pub(crate) const MIN_CALLS: usize = 2 * MAX_CALLS_PER_TENANT;
 const MAX_CALLS_PER_TENANT: usize = 4;
 const MAX_WAIT: Duration = Duration::from_secs(10);
 /// A node that has shown no sign of life by then is raced against the next.
@@ -64,6 +66,7 @@ pub(crate) struct Proxy {
     controls: Vec<Rc<Control>>,
     next: Cell<usize>,
     calls: [Semaphore; Lane::COUNT],
+    max_calls: usize,
     outage: wire::Outage,
     /// Deletions have a queue of their own, so that a tenant can revoke a key that is flooding it with other calls.
     turns: RefCell<FxHashMap<Queue, Weak<Semaphore>>>,
@@ -73,6 +76,7 @@ struct Control {
     identity: wire::Identity,
     address: SocketAddr,
     idle: RefCell<Vec<Channel>>,
+    max_idle: usize,
     /// While it owes a sign of life, it is asked last.
     is_late: Cell<bool>,
     /// All the calls that wait for it share one probe.
@@ -81,12 +85,13 @@ struct Control {
 }
 
 impl Proxy {
-    pub fn new(config: &NodeConfig, identity: &wire::Identity) -> Self {
+    pub fn new(config: &NodeConfig, identity: &wire::Identity, max_calls: usize) -> Self {
         let control = |address| {
             Rc::new(Control {
                 identity: identity.clone(),
                 address,
                 idle: RefCell::default(),
+                max_idle: max_calls,
                 is_late: false.into(),
                 is_being_probed: false.into(),
                 answers: 0.into(),
@@ -95,7 +100,8 @@ impl Proxy {
         Self {
             controls: config.topology.addresses(Role::Control).into_iter().map(control).collect(),
             next: Cell::new(0),
-            calls: std::array::from_fn(|_| Semaphore::new(MAX_CALLS)),
+            calls: std::array::from_fn(|_| Semaphore::new(max_calls)),
+            max_calls,
             outage: wire::Outage::default(),
             turns: RefCell::default(),
         }
@@ -186,7 +192,7 @@ impl Proxy {
         if all.len() == all.capacity() {
             all.retain(|_, turns| turns.strong_count() > 0);
         }
-        let most = if principal == Principal::Operator { MAX_CALLS / 2 } else { MAX_CALLS_PER_TENANT };
+        let most = if principal == Principal::Operator { self.max_calls / 2 } else { MAX_CALLS_PER_TENANT };
         let turns = Rc::new(Semaphore::new(most));
         all.insert(queue, Rc::downgrade(&turns));
         turns
@@ -276,7 +282,7 @@ impl Control {
 
     fn keep(&self, channel: Channel) {
         let mut idle = self.idle.borrow_mut();
-        if idle.len() < MAX_CALLS {
+        if idle.len() < self.max_idle {
             idle.push(channel);
         }
     }
