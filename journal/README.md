@@ -93,6 +93,7 @@ gone from the tree; where it was built, its file names the commit.
 
 **Isolation**
 
+- [guard](guard.md): a guard that needs no memory, core or fork that it may not get.
 - [sandbox-processes](sandbox-processes.md): why every sandbox has an init of its own.
 - [outbound-network](outbound-network.md): three ways to let a function connect out.
 - [private-networks](private-networks.md): how a grant reaches running sandboxes, and how a withdrawal ends their connections.
@@ -186,6 +187,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [metrics_and_internal_names_are_readable](bugs/metrics_and_internal_names_are_readable.md): Metrics need no key, and functions resolve internal names
 - [moving_tenant_gets_503](bugs/moving_tenant_gets_503.md): A tenant that is moving can get 503
 - [old_images_cannot_open_their_output](bugs/old_images_cannot_open_their_output.md): Images with an old glibc, or none, could not open `/dev/stdout`
+- [handler_outlives_timeout_on_full_machine](bugs/handler_outlives_timeout_on_full_machine.md): On a machine that was short of memory, a function passed its limit
 - [overrun_lease_kills_every_sandbox](bugs/overrun_lease_kills_every_sandbox.md): One overrun lease cost a worker every tenant's sandboxes
 - [own_error_is_hidden_on_a_full_worker](bugs/own_error_is_hidden_on_a_full_worker.md): On a full worker with cgroup v1, a handler's own error becomes `OutcomeUnknown`
 - [priming_work_runs_in_clones](bugs/priming_work_runs_in_clones.md): Clones carried out work that priming had left

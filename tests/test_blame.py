@@ -12,13 +12,14 @@ from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM, pidfd_send_signal
 
 import pytest
-from harness import ROOT, Hold, eventually, skip_unless, zip_of
+from harness import ROOT, Hold, eventually, zip_of
 from harness.events import dead_letters, send
+from harness.guard import guard_of, held, helper_of
 from harness.hostile import worker
 from harness.tenant import SANDBOX_KINDS
 
 LIBC = ctypes.CDLL(None)
-PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT, PIDFD_GETFD = 17, 0x4206, 0x4207, 438
+PIDFD_GETFD = 438
 UNKNOWN = "Lanternfish.OutcomeUnknown"
 SOURCE = """
 import os, struct, time
@@ -165,17 +166,9 @@ def states_of_threads(pid, name=""):
     return {stat.rpartition(")")[2].split()[0] for stat in stats if name in stat}
 
 
-@contextmanager
-def guard_held(cluster):
-    """Only a tracer can hold it, since it undoes a `SIGSTOP`."""
-    [guard] = (it for it in children_of(worker(cluster)) if "helper" in Path(f"/proc/{it}/comm").read_text())
-    skip_unless(LIBC.ptrace(PTRACE_SEIZE, guard, None, None) == 0, "it takes the right to trace a process")
-    try:
-        assert LIBC.ptrace(PTRACE_INTERRUPT, guard, None, None) == 0
-        os.waitpid(guard, 0)
-        yield
-    finally:
-        LIBC.ptrace(PTRACE_DETACH, guard, None, None)
+def helper_held(cluster):
+    """Its pulse then stops, as in a stall of the whole machine."""
+    return held(helper_of(cluster.node("worker-0")))
 
 
 def ending_after_a_stall(cluster, tenant, then, also_held=nullcontext):
@@ -198,7 +191,7 @@ def ending_after_a_stall(cluster, tenant, then, also_held=nullcontext):
     "then", ["pass", "[print('a line') for _ in range(10)]"], ids=["idle", "a few lines"]
 )
 def test_a_stall_of_the_worker_that_held_nothing_up_does_not_hide_a_timeout(cluster, then):
-    """A busy machine may stall the guard too, and the other verdict is then right."""
+    """A busy machine may stall the helper too, and the other verdict is then right."""
     tenant = deploy(cluster.new_tenant(), Timeout=4)
 
     eventually(lambda: ending_after_a_stall(cluster, tenant, then) == "timed out", within=200)
@@ -213,7 +206,7 @@ def test_a_stall_of_the_worker_that_held_nothing_up_does_not_hide_a_timeout(clus
             "import urllib.request as web; web.http.client.HTTPConnection('127.0.0.1', 902).request('GET', '/')",
             nullcontext,
         ),
-        ("pass", guard_held),
+        ("pass", helper_held),
     ],
     ids=["output", "small writes", "call", "whole machine"],
 )
@@ -250,7 +243,7 @@ def test_an_invoke_that_is_still_on_its_way_when_its_caller_is_answered_never_be
     tenant, hold = deploy(cluster.new_tenant(), Timeout=3), Hold()
     init = init_of_idle_sandbox(tenant)
 
-    with ThreadPoolExecutor() as pool, guard_held(cluster), stopped(init):
+    with ThreadPoolExecutor() as pool, held(guard_of(cluster.node("worker-0"))), stopped(init):
         answer = pool.submit(tenant.invoke, event=hold.event)
         eventually(lambda: has_unread(init, hold.event["hold"]))
         # If the sandbox was frozen, this thread is thawing it.

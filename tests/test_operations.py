@@ -134,5 +134,19 @@ def test_a_machine_gets_only_its_own_credentials_and_units_that_systemd_accepts(
     assert [line for line in complaints if "lanternfish" in line and "is not executable" not in line] == []
 
 
+def test_workers_units_have_protected_memory_in_a_slice_that_has_as_much(machines):
+    machines.configure(**THREE_STORES)
+    folder = machines.dir / "machines/w/systemd"
+
+    def setting(unit, name):
+        return dict(line.split("=", 1) for line in (folder / unit).read_text().splitlines() if "=" in line)[
+            name
+        ]
+
+    for worker in ["lanternfish-worker-0.service", "lanternfish-worker-1.service"]:
+        assert setting(worker, "MemoryMin") == "512M"
+        assert setting(setting(worker, "Slice"), "MemoryMin") == "1024M"
+
+
 def serving_workers(cluster):
     return {host["worker"] for host in cluster.status()["hosts"] if host["condition"] == "serving"}

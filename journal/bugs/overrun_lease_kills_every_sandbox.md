@@ -14,7 +14,7 @@ Killing a cgroup can wait for the kernel's lock. So a child does it, 300 ms soon
 That still cost every sandbox whenever the lock was busy, as it is in a sale. So a second child now signals each process itself after forbidding forks, which takes no such lock, and the first to succeed is enough.
 With root, both have the highest priority.
 
-**The rest has no fix.** If the kernel lets neither child finish in 300 ms, nothing shows that the run is dead, and its owner gives its slot away 0.5 s later without asking. Killing the keeper is then the only way left to keep the limit.
+**The rest has no fix.** If the kernel lets neither child finish in 300 ms, nothing shows that the run is dead, and its owner gives its slot away 0.5 s later without asking. Killing every sandbox is then the only way left to keep the limit.
 
 **Test:** `tests/test_guard.py`, which mounts a pipe over a cgroup's files to make the children wait. The case in which both wait is expected to fail. The starved audit was not run again.
 Three tests took "no Python is left under the worker" for "the run is dead", which a template that is spared makes false. They look for any process of the run's own sandbox instead.

@@ -20,6 +20,6 @@ Nothing was lost, and no result was wrong.
 **On a worker that is also out of memory,** a model that checked clients' records saw two more things, at loads of 65 and 100 and with a hog in a worker's cgroup of 800 MB. Neither was repeated or traced, and no fix was attempted.
 
 - Six invokes whose inits take milliseconds got `Sandbox.Timedout`, and were billed for their whole wait. An init is excused for a late arrival and for its worker's stalls, but not for a wait for memory or a core.
-- One handler finished 3.6 s after its deadline, where P13 allows 2 s. The guard shares that cgroup, and forks in order to kill, so it may have waited for memory. No limit was seen to be passed.
+- One handler finished 3.6 s after its deadline, where P13 allows 2 s. The guard shares that cgroup, and forks in order to kill, so it may have waited for memory. [That is fixed](handler_outlives_timeout_on_full_machine.md).
 
 **Test:** `test_a_starved_worker_fails_no_invoke` and `test_a_front_end_that_is_stopped_answers_within_the_timeout` in `tests/test_known_issues.py`, both expected to fail.

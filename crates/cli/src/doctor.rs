@@ -10,6 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use model::{Node, Role, Runtime};
 use rustix::process::{Resource, getrlimit};
+use sandbox::Protection;
 
 use crate::machine::Machine;
 use crate::output::say;
@@ -43,7 +44,12 @@ pub async fn run(dir: &Path) -> Result<()> {
         report.want("clock", clock_source(Path::new("/sys/devices/system/clocksource/clocksource0")));
     }
     if let Some(worker) = first(Role::Worker) {
-        report.need("sandboxes", isolation(&machine, worker, scratch.path()));
+        let built = isolation(&machine, worker, scratch.path());
+        let protection = built.as_ref().ok().copied();
+        report.need("sandboxes", built.map(|_| "built one, with its namespaces, cgroups and filter".into()));
+        if let Some(protection) = protection {
+            report.want("guard", guard(protection));
+        }
         report.want("runtimes", runtimes());
         report.want("open files", open_files(worker, machine.settings.sandboxes_per_host));
         report.want("kernel limits", kernel_limits());
@@ -171,11 +177,22 @@ fn clock_source(sysfs: &Path) -> Result<String> {
 }
 
 /// Builds a sandbox as a worker does when it starts, but from a folder that no running worker uses.
-fn isolation(machine: &Machine, worker: &Node, scratch: &Path) -> Result<String> {
+fn isolation(machine: &Machine, worker: &Node, scratch: &Path) -> Result<Protection> {
     let config = model::NodeConfig { data_dir: scratch.join("worker"), ..machine.config(worker) };
-    let built = sandbox::Machine::open(&config).map(drop);
-    built.and(sandbox::clean_up(&config.data_dir))?;
-    Ok("built one, with its namespaces, cgroups and filter".into())
+    let built = sandbox::Machine::open(&config).map(|sandboxes| sandboxes.guard_protection());
+    let cleaned = sandbox::clean_up(&config.data_dir);
+    built.and_then(|protection| cleaned.map(|()| protection))
+}
+
+fn guard(protection: Protection) -> Result<String> {
+    let oom_killer = match protection.is_spared_by_oom_killer {
+        true => "the OOM killer spares it",
+        false => "the OOM killer may end it, and every sandbox with it",
+    };
+    if let Some(lacks) = protection.lacks() {
+        bail!("on a starved machine it may kill runs late, since {lacks}; {oom_killer}");
+    }
+    Ok(format!("its memory is locked, and it has real-time priority; {oom_killer}"))
 }
 
 fn open_files(worker: &Node, seats: u16) -> Result<String> {

@@ -1,4 +1,4 @@
-//! The processes that the worker starts: the guard here, then the spawners, then each sandbox's init.
+//! The processes that the worker starts: its helper here, then the guard and the spawners, then each sandbox's init.
 
 mod api_proxy;
 mod bridge;
@@ -15,9 +15,9 @@ mod extensions;
 mod file_locks;
 mod gate;
 mod greeting;
+mod guard;
 mod http;
 mod jail;
-mod kill_orders;
 mod launch;
 mod lock_count;
 pub mod mailbox;
@@ -28,6 +28,7 @@ mod node_modules;
 pub mod output;
 mod own_kills;
 mod ports;
+mod pulse;
 mod root;
 mod route;
 mod runtime_api;
@@ -47,26 +48,25 @@ use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
-use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 pub use build_error::{BuildCause, BuildError};
 pub use egress::EgressPolicy;
 pub use greeting::{Greeting, PERMIT_LIFETIME};
-use kill_orders::Killer;
-pub use kill_orders::{KILL_ORDER_TIMEOUT, KillOrders};
+pub use guard::Protection;
+use guard::{Guard, GuardFiles};
 pub use launch::{AccountKey, EXTENSIONS_DIR, IMAGE_DIRS, Launch, MAX_EXTENSIONS};
 use linux::cgroup::Cgroup;
 use linux::{message, sys};
 pub use network::{PLATFORM_API, PlatformAccess};
+pub use pulse::Pulse;
 pub use root::{CA_BUNDLE, CLASSES_DIR, CODE_DIR, LAYERS_DIR, RUNTIME_DIR, find_ca_bundle};
 pub use runtime_api::{RUNTIME_API, RuntimeApi};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 use rustix::io::retry_on_intr;
-use rustix::process::{self, PidfdFlags, Signal, WaitOptions};
+use rustix::process;
 use rustix::thread::UnshareFlags;
-use rustix::time::timerfd_gettime;
 pub use sandbox_init::can_give_out_user_ids;
 use serde::{Deserialize, Serialize};
 pub use socket_budget::{SOCK_DIAG_FD, SOCKSTAT_FD, count_sockets, max_sockets};
@@ -74,10 +74,6 @@ pub use spawners::{Keeper, SpawnRequest, Spawners};
 
 pub const MAX_OOM_SCORE: u32 = 1000;
 const PROGRAM_NAME: &str = "lanternfish-sandbox";
-/// For the guard, if it is sent `SIGSTOP` all the same. The lease protocol allows it 500 ms to kill.
-const MAX_STOP: Duration = Duration::from_millis(200);
-/// No run is listed with less time left than this.
-const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// What the worker tells its helper, once.
 #[derive(Serialize, Deserialize)]
@@ -89,6 +85,21 @@ pub struct Setup {
     pub cgroup: Cgroup,
     pub egress: EgressPolicy,
     pub rootless: bool,
+}
+
+/// What a worker shares with the processes that watch over it.
+pub struct WatchFiles {
+    /// The file of the guard's [table](linux::guard::Table).
+    pub table: OwnedFd,
+    /// The file of the helper's [`Pulse`].
+    pub pulse: OwnedFd,
+}
+
+/// The helper's answer to its [`Setup`].
+#[derive(Serialize, Deserialize)]
+struct Ready {
+    leaves_pid_numbers: bool,
+    protection: Protection,
 }
 
 /// What every sandbox is made from.
@@ -104,7 +115,7 @@ struct JailConfig {
 /// started. It returns unless this process was started as that machine's helper.
 pub fn enter_if_helper() {
     if std::env::args_os().next().is_some_and(|name| name == PROGRAM_NAME) {
-        let result = guard(rustix::stdio::stdin());
+        let result = help(rustix::stdio::stdin());
         if let Err(error) = &result {
             eprintln!("{PROGRAM_NAME}: {error:#}");
         }
@@ -118,36 +129,42 @@ pub fn tenants_oom_score() -> u32 {
     (own.unwrap_or(0) + MAX_OOM_SCORE).div_ceil(2)
 }
 
-/// Starts the guard, which starts the spawners. Dropping those ends them all.
-pub fn start(setup: &Setup, deadline: BorrowedFd, kill_orders: BorrowedFd) -> anyhow::Result<Spawners> {
+/// Starts the helper, which starts the guard and the spawners. Dropping those ends them all.
+pub fn start(setup: &Setup, timer: BorrowedFd, files: &WatchFiles) -> anyhow::Result<Spawners> {
     let (socket, far_socket) = UnixStream::pair()?;
     let (orders, far_orders): (_, Vec<_>) =
         (0..spawners::COUNT).map(|_| UnixStream::pair()).collect::<io::Result<_>>()?;
     let program = program(setup.rootless).context("opening this program")?;
-    let mut guard = Command::new(format!("/proc/self/fd/{}", program.as_raw_fd()))
+    let guard = guard::program(&setup.scratch).context("writing the guard's program")?;
+    let mut helper = Command::new(path_of(&program))
         .arg0(PROGRAM_NAME)
         .env_clear()
         .stdin(OwnedFd::from(far_socket))
         .stdout(Stdio::null())
         .spawn()
-        .context("starting the guard")?;
-    let descriptors: Vec<_> = far_orders.iter().map(AsFd::as_fd).chain([deadline, kill_orders]).collect();
+        .context("starting the helper")?;
+    let others = [guard.as_fd(), files.table.as_fd(), timer, files.pulse.as_fd()];
+    let descriptors: Vec<_> = far_orders.iter().map(AsFd::as_fd).chain(others).collect();
     message::send(&socket, setup, &descriptors)?;
-    let (ready, []) = message::receive::<Result<bool, String>, 0>(&socket).context("starting the guard")?;
-    let leaves_pid_numbers = match ready {
-        Ok(leaves_pid_numbers) => leaves_pid_numbers,
+    let (ready, []) = message::receive::<Result<Ready, String>, 0>(&socket).context("starting the helper")?;
+    let ready = match ready {
+        Ok(ready) => ready,
         Err(reason) => {
-            guard.wait()?;
+            helper.wait()?;
             return Err(anyhow!(reason));
         }
     };
-    std::thread::Builder::new().name("guard-watch".into()).spawn(move || {
-        if !guard.wait().is_ok_and(|status| status.success()) {
-            tracing::error!("the sandboxes' guard has died, and this worker can't go on without it");
+    std::thread::Builder::new().name("helper-watch".into()).spawn(move || {
+        if !helper.wait().is_ok_and(|status| status.success()) {
+            tracing::error!("the sandboxes' helper has died, and this worker can't go on without it");
             std::process::exit(1);
         }
     })?;
-    Spawners::new(socket, orders, leaves_pid_numbers).context("starting the keeper")
+    Spawners::new(socket, orders, &ready).context("starting the guard")
+}
+
+fn path_of(file: &impl AsRawFd) -> String {
+    format!("/proc/self/fd/{}", file.as_raw_fd())
 }
 
 /// A tenant can name `/proc/self/exe` as its interpreter, and so open the file that the helper runs. Without
@@ -163,73 +180,44 @@ fn program(rootless: bool) -> io::Result<File> {
     Ok(copy)
 }
 
-/// Stays outside the sandboxes' pid namespace. Killing its pid 1, the keeper, makes the kernel kill the rest.
-fn guard(worker: BorrowedFd) -> anyhow::Result<()> {
+/// The helper's life. It stays outside the sandboxes' pid namespace, and replaces each guard that ends. No kill depends on it.
+fn help(worker: BorrowedFd) -> anyhow::Result<()> {
     // Whatever stops or interrupts the worker's process group must miss the guard.
     process::setsid()?;
-    sys::keep_continuing(MAX_STOP)?;
+    linux::guard::keep_continuing(linux::guard::MAX_STOP)?;
     rustix::thread::set_name(c"sandbox-helper")?;
-    let (setup, [orders @ .., deadline, kill_orders]) =
-        message::receive::<_, { spawners::COUNT + 2 }>(worker)?;
-    let mut killer = Killer::new(&kill_orders)?;
-    let jail_config = JailConfig::new(setup).map_err(|error| format!("{error:#}"));
-    let leaves_pid_numbers = |_| spawners::can_leave_pid_numbers().unwrap_or(false);
-    message::send(worker, &jail_config.as_ref().map(leaves_pid_numbers), &[])?;
-    let Ok(jail_config) = jail_config else { return Ok(()) };
+    let (setup, [orders @ .., program, table, timer, pulse]) =
+        message::receive::<_, { spawners::COUNT + 4 }>(worker)?;
+    let (files, pulse) = (GuardFiles { program, table, timer }, Pulse::map(&pulse)?);
+    let started = JailConfig::new(setup).and_then(|jail_config| {
+        let guard = Guard::start(&jail_config, &orders, &files).context("starting the guard")?;
+        Ok((jail_config, guard))
+    });
+    let ready = started.as_ref().map(|(_, guard)| Ready {
+        leaves_pid_numbers: spawners::can_leave_pid_numbers().unwrap_or(false),
+        protection: guard.protection,
+    });
+    message::send(worker, &ready.map_err(|error| format!("{error:#}")), &[])?;
+    let Ok((jail_config, mut guard)) = started else { return Ok(()) };
 
-    let mut next_look = None::<Duration>;
-    // Each round is one keeper's life. A run that can't be killed alone ends it, and only the worker's going ends them all.
+    let beat_interval = pulse::BEAT_INTERVAL.try_into()?;
     loop {
-        let guard = process::pidfd_open(process::getpid(), PidfdFlags::empty())?;
-        let (hang_up, alive) = rustix::pipe::pipe()?;
-        // If the worker has gone, that is noticed below.
-        let _ = message::send_bytes(worker, &[0], &[hang_up.as_fd()]);
-        let keep: Vec<_> =
-            orders.iter().chain([&jail_config.root, &guard, &alive]).map(AsRawFd::as_raw_fd).collect();
-        let pid_max = spawners::pid_max();
-        let live = || spawners::keep(&jail_config, &orders, &guard, pid_max);
-        let keeper = sys::fork(UnshareFlags::NEWPID, None, &keep, live)?;
-        drop((hang_up, alive));
-        let keeper_ended = process::pidfd_open(keeper, PidfdFlags::empty())?;
-        let mut causes = [
-            PollFd::new(&worker, PollFlags::RDHUP),
-            PollFd::new(&deadline, PollFlags::IN),
-            PollFd::new(&keeper_ended, PollFlags::IN),
-        ];
-        let is_overrun = loop {
-            let time_left = || next_look.unwrap_or(Duration::MAX).saturating_sub(linux::now());
-            let wait = || time_left().min(kill_orders::BEAT_INTERVAL).try_into().ok();
-            killer.beat();
-            if retry_on_intr(|| poll(&mut causes, wait().as_ref()))? == 0 && !time_left().is_zero() {
-                continue;
-            }
-            // Reading clears an expiry. There may be none.
-            let _ = rustix::io::read(&deadline, &mut [0; 8]);
-            if !causes[0].revents().is_empty() || !causes[2].revents().is_empty() {
-                break false;
-            }
-            if !killer.has_had_orders() {
-                break true;
-            }
-            let has_succeeded = killer.kill_overdue(&jail_config.setup.cgroup);
-            // Until the worker sets the timer again, nothing else tells of the later runs.
-            let is_unset = timerfd_gettime(&deadline)?.it_value == Default::default();
-            let soon = linux::now() + LOOK_INTERVAL;
-            next_look = is_unset.then(|| killer.next_order().unwrap_or(soon).min(soon));
-            if !has_succeeded {
-                break true;
-            }
-        };
-        process::kill_process(keeper, Signal::KILL)?;
-        process::waitpid(Some(keeper), WaitOptions::empty())?;
-        if is_overrun {
-            let text =
-                "killed every sandbox, because a run was not known to be dead when its lease had ended";
-            let _ = writeln!(io::stderr(), "{PROGRAM_NAME}: {text}");
+        // If the worker has gone, the guard notices that.
+        let _ = message::send_bytes(worker, &[0], &[guard.hang_up.as_fd()]);
+        guard.let_spawners_begin();
+        let mut ended = [PollFd::new(&guard.ended, PollFlags::IN)];
+        pulse.beat();
+        while retry_on_intr(|| poll(&mut ended, Some(&beat_interval)))? == 0 {
+            pulse.beat();
         }
-        if !causes[0].revents().is_empty() {
+        if let Some(cause) = guard.reap()? {
+            let _ = writeln!(io::stderr(), "{PROGRAM_NAME}: {cause}");
+        }
+        let mut hang_up = [PollFd::new(&worker, PollFlags::RDHUP)];
+        if retry_on_intr(|| poll(&mut hang_up, Some(&Default::default())))? > 0 {
             return jail_config.setup.cgroup.remove();
         }
+        guard = Guard::start(&jail_config, &orders, &files)?;
     }
 }
 

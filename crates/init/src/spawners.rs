@@ -4,7 +4,7 @@
 //! memory, it visits every init, and forks wait. With thousands of sandboxes a lone spawner spent most of its time
 //! so. Several wait side by side.
 
-use std::io;
+use std::io::{self, PipeReader, Read};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -14,11 +14,11 @@ use linux::cgroup::Cgroup;
 use linux::{message, sys};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::retry_on_intr;
-use rustix::process::{self, Signal, WaitOptions};
+use rustix::process::{self, WaitOptions};
 use rustix::thread::UnshareFlags;
 use serde::{Deserialize, Serialize};
 
-use crate::{BuildError, JailConfig, sandbox_init};
+use crate::{BuildError, JailConfig, Protection, Ready, sandbox_init};
 
 pub(super) const COUNT: usize = 8;
 const PID_MAX: &str = "/proc/sys/kernel/pid_max";
@@ -35,16 +35,17 @@ pub struct SpawnRequest {
 
 /// The worker's ends of their sockets.
 pub struct Spawners {
-    /// The guard kills everything when this closes. It also sends each new keeper's pipe on it.
+    /// The guard kills everything when this closes. The helper sends each new guard's pipe on it.
     lifeline: UnixStream,
     keeper: Mutex<Keeper>,
     orders: Vec<UnixStream>,
     next: AtomicUsize,
     /// Whether the kernel keeps their sandboxes from an eighth of the machine's pid numbers.
     pub leave_pid_numbers: bool,
+    pub guard_protection: Protection,
 }
 
-/// A pipe whose other end only one keeper holds. It hangs up before the keeper's death kills any sandbox.
+/// The guard in whose pid namespace a sandbox lives. It is a pipe that hangs up before that guard's end kills any sandbox.
 #[derive(Clone)]
 pub struct Keeper(Arc<OwnedFd>);
 
@@ -59,14 +60,17 @@ impl Keeper {
 }
 
 impl Spawners {
-    pub(super) fn new(
-        lifeline: UnixStream,
-        orders: Vec<UnixStream>,
-        leave_pid_numbers: bool,
-    ) -> io::Result<Self> {
+    pub(super) fn new(lifeline: UnixStream, orders: Vec<UnixStream>, ready: &Ready) -> io::Result<Self> {
         let keeper = Keeper::receive(&lifeline).ok_or(io::ErrorKind::UnexpectedEof)?.into();
         lifeline.set_nonblocking(true)?;
-        Ok(Self { lifeline, keeper, orders, next: AtomicUsize::new(0), leave_pid_numbers })
+        Ok(Self {
+            lifeline,
+            keeper,
+            orders,
+            next: AtomicUsize::new(0),
+            leave_pid_numbers: ready.leaves_pid_numbers,
+            guard_protection: ready.protection,
+        })
     }
 
     /// The keeper of every sandbox that is alive now.
@@ -85,29 +89,25 @@ impl Spawners {
     }
 }
 
-/// The keeper's life. It ends if any spawner does, so that the guard replaces them all and no order goes unread.
-pub(super) fn keep(
+/// For pid 1 of a new namespace, before it becomes the guard. They take no order until `held` hangs up.
+pub(super) fn start_all(
     jail_config: &JailConfig,
     orders: &[OwnedFd],
-    guard: &OwnedFd,
+    mut held: &PipeReader,
     machines_pid_max: Option<u32>,
-) {
-    // The guard may have died before it could be depended on.
-    let tied = process::set_parent_process_death_signal(Some(Signal::KILL));
-    if tied.and_then(|()| poll(&mut [PollFd::new(guard, PollFlags::IN)], Some(&Default::default()))) != Ok(0)
-    {
-        return;
-    }
+) -> io::Result<()> {
     sys::set_ignored(libc::SIGCHLD, false);
     sys::set_ignored(libc::SIGCONT, true);
     leave_pid_numbers(machines_pid_max);
-    let start_spawner = |orders: &OwnedFd| {
-        let keep = [jail_config.root.as_raw_fd(), orders.as_raw_fd()];
-        sys::fork(UnshareFlags::empty(), None, &keep, || take_orders(jail_config, orders)).is_ok()
-    };
-    if orders.iter().all(start_spawner) {
-        let _ = retry_on_intr(|| process::wait(WaitOptions::empty()));
+    for orders in orders {
+        let keep = [jail_config.root.as_raw_fd(), orders.as_raw_fd(), held.as_raw_fd()];
+        sys::fork(UnshareFlags::empty(), None, &keep, || {
+            if held.read_to_end(&mut Vec::new()).is_ok() {
+                take_orders(jail_config, orders);
+            }
+        })?;
     }
+    Ok(())
 }
 
 /// That of the caller's pid namespace.
@@ -125,7 +125,7 @@ fn leave_pid_numbers(machines_pid_max: Option<u32>) -> bool {
         .is_some_and(|machines| std::fs::write(PID_MAX, (machines / 8 * 7).to_string()).is_ok())
 }
 
-/// Tries that in a namespace like a keeper's.
+/// Tries that in a namespace like a guard's.
 pub(super) fn can_leave_pid_numbers() -> io::Result<bool> {
     let machines_pid_max = pid_max();
     let try_it = || sys::exit((!leave_pid_numbers(machines_pid_max)).into());

@@ -28,6 +28,13 @@ impl SharedMemory {
         Ok(file)
     }
 
+    /// Zeroes that this process pays for, with the file by which another can [map](Self::map) them.
+    pub fn create(name: &str, bytes: usize) -> io::Result<(Self, OwnedFd)> {
+        let file = Self::create_file(name, bytes)?;
+        fs::fallocate(&file, fs::FallocateFlags::empty(), 0, bytes as u64)?;
+        Ok((Self::map(&file)?, file))
+    }
+
     /// Unlike the first descriptor of such a file, the kernel counts this one among those that have it open.
     pub fn reopen(file: &OwnedFd) -> io::Result<OwnedFd> {
         Ok(File::options().read(true).write(true).open(format!("/proc/self/fd/{}", file.as_raw_fd()))?.into())

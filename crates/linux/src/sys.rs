@@ -5,7 +5,6 @@ use std::fs::File;
 use std::io;
 use std::mem::zeroed;
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd, RawFd};
-use std::sync::OnceLock;
 use std::time::Duration;
 
 use rustix::process::{Pid, WaitOptions, waitpid};
@@ -139,48 +138,6 @@ pub fn set_ignored(signal: i32, ignored: bool) {
     unsafe { libc::signal(signal, if ignored { libc::SIG_IGN } else { libc::SIG_DFL }) };
 }
 
-/// Has the kernel send this process `SIGCONT` for ever, so that a stop is undone within `period`.
-///
-/// One periodic timer is not enough. A `SIGSTOP` discards a pending `SIGCONT`, and a timer is re-armed only when
-/// its signal is delivered. So there are several, due one, two, four and more periods after the last delivery.
-/// A stop that discards the first one's signal is undone by the second, and so on for a starved process.
-pub fn keep_continuing(period: Duration) -> io::Result<()> {
-    /// Each timer's ID and delay. The last delay is over half a million periods.
-    static TIMERS: OnceLock<[(usize, Duration); 20]> = OnceLock::new();
-
-    extern "C" fn restart_timers(_: i32) {
-        // SAFETY: `timer_settime` may be called in a signal handler, and `errno` is put back. In a forked
-        // child, which inherits the handler and no timers, the calls just fail.
-        unsafe {
-            let errno = *libc::__errno_location();
-            for (timer, delay) in TIMERS.get().into_iter().flatten() {
-                let mut once: libc::itimerspec = zeroed();
-                once.it_value.tv_sec = delay.as_secs() as _;
-                once.it_value.tv_nsec = delay.subsec_nanos().into();
-                libc::timer_settime(*timer as libc::timer_t, 0, &once, std::ptr::null_mut());
-            }
-            *libc::__errno_location() = errno;
-        }
-    }
-
-    let mut timers = std::array::from_fn(|doublings| (0, period * (1 << doublings)));
-    // SAFETY: the structures are all integers, the pointers are valid, and the handler is safe as it says.
-    unsafe {
-        let mut event: libc::sigevent = zeroed();
-        event.sigev_notify = libc::SIGEV_SIGNAL;
-        event.sigev_signo = libc::SIGCONT;
-        for (id, _) in &mut timers {
-            let mut timer = zeroed();
-            check(libc::timer_create(libc::CLOCK_MONOTONIC, &mut event, &mut timer))?;
-            *id = timer as usize;
-        }
-        libc::signal(libc::SIGCONT, restart_timers as *const () as libc::sighandler_t);
-    }
-    TIMERS.set(timers).map_err(|_| io::ErrorKind::AlreadyExists)?;
-    restart_timers(libc::SIGCONT);
-    Ok(())
-}
-
 /// Undoes what this process inherited or chose, which the next program would inherit in turn.
 pub fn reset_signals() {
     (1..=libc::SIGSYS).for_each(|signal| set_ignored(signal, false));
@@ -234,6 +191,15 @@ pub fn shorten_time_slice() -> io::Result<()> {
     attributes.sched_runtime = 100_000;
     // SAFETY: the kernel only reads the structure, whose size it is told.
     check(unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) }).map(drop)
+}
+
+/// Lets this thread and its descendants run before every ordinary process, and before real-time ones of a lower priority.
+pub fn run_in_real_time(priority: i32) -> io::Result<()> {
+    // SAFETY: the structure is all integers.
+    let mut parameters: libc::sched_param = unsafe { zeroed() };
+    parameters.sched_priority = priority;
+    // SAFETY: the kernel only reads the structure.
+    check(unsafe { libc::sched_setscheduler(0, libc::SCHED_FIFO, &parameters) }).map(drop)
 }
 
 pub fn bring_up_loopback() -> io::Result<()> {
@@ -428,41 +394,4 @@ pub fn set_socket_option(socket: impl AsFd, level: i32, name: i32, value: &[u8])
 
 pub(crate) fn check<T: Default + PartialOrd>(result: T) -> io::Result<T> {
     if result < T::default() { Err(io::Error::last_os_error()) } else { Ok(result) }
-}
-
-#[cfg(test)]
-mod tests {
-    use rustix::process::{Signal, kill_process};
-
-    use super::*;
-
-    #[test]
-    fn a_stop_that_discards_a_pending_sigcont_is_undone_too() {
-        // SAFETY: the child makes only system calls, and all zeroes is the empty set.
-        let child = unsafe {
-            let child = check(libc::fork()).unwrap();
-            if child == 0 {
-                // A blocked signal stays pending, as it does for a process that is waiting for a CPU.
-                let (mut blocked, mut pending) = zeroed();
-                libc::sigaddset(&mut blocked, libc::SIGCONT);
-                libc::sigprocmask(libc::SIG_BLOCK, &blocked, std::ptr::null_mut());
-                keep_continuing(Duration::from_millis(20)).unwrap_or_else(|_| exit(1));
-                while libc::sigismember(&pending, libc::SIGCONT) == 0 {
-                    libc::sigpending(&mut pending);
-                }
-                libc::raise(libc::SIGSTOP);
-                exit(0);
-            }
-            Pid::from_raw(child).unwrap()
-        };
-        let ended = (0..2000).find_map(|_| {
-            std::thread::sleep(Duration::from_millis(10));
-            waitpid(Some(child), WaitOptions::NOHANG).unwrap()
-        });
-        let Some((_, status)) = ended else {
-            kill_process(child, Signal::KILL).unwrap();
-            panic!("the process stayed stopped");
-        };
-        assert_eq!(status.exit_status(), Some(0));
-    }
 }

@@ -1,17 +1,29 @@
 //! The worker's end of the table by which its guard kills runs that have outlived their leases.
 
-use std::os::fd::OwnedFd;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use init::KillOrders;
+use init::{Pulse, WatchFiles};
+use linux::SharedMemory;
 use linux::cgroup::{Cgroup, OwnedCgroup};
+use linux::guard::Table;
 
 pub(crate) struct KillOrderTable {
     root: Cgroup,
-    /// With the places that are free.
-    orders: Mutex<(KillOrders, Vec<usize>)>,
+    shared: Mutex<Shared>,
+}
+
+struct Shared {
+    table: SharedMemory,
+    free_places: Vec<usize>,
+    pulse: Pulse,
+}
+
+impl Shared {
+    fn table(&self) -> Table<'_> {
+        Table::new(self.table.words())
+    }
 }
 
 /// Dropping it cancels the order, unless that is too late. The sandbox is then not usable.
@@ -22,45 +34,46 @@ pub struct KillOrder {
 }
 
 impl KillOrderTable {
-    /// Returns the file for the guard too.
-    pub fn new(root: Cgroup, seats: usize) -> std::io::Result<(Arc<Self>, OwnedFd)> {
-        let (orders, file) = KillOrders::create(seats)?;
-        Ok((Arc::new(Self { root, orders: Mutex::new((orders, (0..seats).rev().collect())) }), file))
+    pub fn new(root: Cgroup, seats: usize) -> std::io::Result<(Arc<Self>, WatchFiles)> {
+        let (table, table_file) = SharedMemory::create("kill-orders", seats * Table::BYTES_PER_ORDER)?;
+        let (pulse, pulse_file) = Pulse::create()?;
+        let shared = Shared { table, free_places: (0..seats).rev().collect(), pulse }.into();
+        Ok((Arc::new(Self { root, shared }), WatchFiles { table: table_file, pulse: pulse_file }))
     }
 
     pub fn place(self: &Arc<Self>, cgroup: &Arc<OwnedCgroup>, time: Duration) -> KillOrder {
-        let (orders, free) = &mut *self.lock();
-        let index = free.pop().expect("every run has a seat");
-        orders.place(index, cgroup.path_from(&self.root), time);
+        let mut shared = self.lock();
+        let index = shared.free_places.pop().expect("every run has a seat");
+        shared.table().place(index, cgroup.path_from(&self.root), time);
         KillOrder { table: self.clone(), index, cgroup: cgroup.clone() }
     }
 
-    fn lock(&self) -> MutexGuard<'_, (KillOrders, Vec<usize>)> {
-        self.orders.lock().expect("nothing panics while holding it")
+    fn lock(&self) -> MutexGuard<'_, Shared> {
+        self.shared.lock().expect("nothing panics while holding it")
     }
 }
 
 impl KillOrder {
     pub fn postpone(&self, time: Duration) {
-        self.table.lock().0.postpone(self.index, time);
+        self.table.lock().table().postpone(self.index, time);
     }
 
     pub(crate) fn has_guard_stalled_since(&self, time: Duration) -> bool {
-        self.table.lock().0.has_guard_stalled_since(time)
+        self.table.lock().pulse.has_stalled_since(time)
     }
 
     pub(crate) fn is_carried_out(&self) -> bool {
-        self.table.lock().0.is_claimed(self.index)
+        self.table.lock().table().is_claimed(self.index)
     }
 }
 
 impl Drop for KillOrder {
     fn drop(&mut self) {
-        let (orders, free) = &mut *self.table.lock();
-        if !orders.cancel(self.index) {
+        let mut shared = self.table.lock();
+        if !shared.table().cancel(self.index) {
             self.cgroup.killed_by_platform.store(true, Ordering::SeqCst);
             self.cgroup.set_reusable(false);
         }
-        free.push(self.index);
+        shared.free_places.push(self.index);
     }
 }

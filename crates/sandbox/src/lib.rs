@@ -2,8 +2,9 @@
 //!
 //! ```text
 //! worker                  Machine, Sandbox: this crate; the processes below are the crate `init`
-//! └─ guard                kills the keeper if the worker dies or misses a deadline
-//!    └─ keeper            pid 1 of a namespace that holds every sandbox
+//! └─ helper               replaces a guard that has ended
+//!    └─ guard             pid 1 of a namespace that holds every sandbox; ends them if the worker dies or misses a deadline
+//!       ├─ killer         one of two, which end single sandboxes for it
 //!       └─ spawner        one of a few
 //!          └─ init        pid 1 of one sandbox; copies its channel, makes its connections, serves its Runtime API
 //!             └─ runtime  the tenant's code
@@ -11,7 +12,7 @@
 //!
 //! A sandbox may also be a clone of a [`Template`], which has a tree of its own beneath its init.
 //!
-//! The worker's memory holds many tenants' payloads, so the guard is a fresh execution of the program and not
+//! The worker's memory holds many tenants' payloads, so the helper is a fresh execution of the program and not
 //! a fork. A spawner, of which every init is a fork, is never told anything about a function.
 
 mod account;
@@ -42,10 +43,10 @@ mod tuning;
 mod worker_thread;
 
 pub use account::{Account, Accounts};
-pub use init::KILL_ORDER_TIMEOUT;
-pub use init::{AccountKey, Greeting, enter_if_helper};
+pub use init::{AccountKey, Greeting, Protection, enter_if_helper};
 pub use kill_order::KillOrder;
 pub use launch::Folders;
+pub use linux::guard::KILL_ORDER_TIMEOUT;
 pub use log_writer::LogWriter;
 pub use machine::{Blank, Machine, StartError, clean_up, descriptors_per_sandbox};
 pub use mailbox::DESCRIPTORS_PER_MAILBOX;

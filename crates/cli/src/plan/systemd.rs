@@ -11,6 +11,10 @@ use crate::machine::Machine;
 /// Where docs/operations.md installs the programs and the machine's folder.
 const PROGRAM: &str = "/opt/lanternfish/bin/lanternfish";
 pub(super) const FOLDER: &str = "/var/lib/lanternfish";
+/// A unit's memory is protected only as far as its slice's is, and `system.slice` has no protection.
+const WORKERS_SLICE: &str = "lanternfish.slice";
+/// For a worker's code and heap, which the kernel then does not page out when another program fills the machine.
+const PROTECTED_MB_PER_WORKER: usize = 512;
 
 pub fn write_units(machine: &Machine) -> Result<()> {
     let folder = machine.dir.join("systemd");
@@ -23,6 +27,14 @@ pub fn write_units(machine: &Machine) -> Result<()> {
         // Units stop in the reverse order, so control nodes take the workers' last lines.
         let after = if node.role == Role::Worker { &controls } else { "" };
         files::replace(&folder.join(unit(node)), service(node, machine, after))?;
+    }
+    let workers = machine.nodes().filter(|node| node.role == Role::Worker).count();
+    if workers > 0 {
+        let protected_mb = workers * PROTECTED_MB_PER_WORKER;
+        let slice = format!(
+            "[Unit]\nDescription=Lanternfish Functions: workers\n\n[Slice]\nMemoryMin={protected_mb}M\n"
+        );
+        files::replace(&folder.join(WORKERS_SLICE), slice)?;
     }
     let services = machine.nodes().map(unit).collect::<Vec<_>>().join(" ");
     let target = format!(
@@ -47,14 +59,17 @@ fn service(Node { name, role, .. }: &Node, machine: &Machine, after: &str) -> St
     let shared = machine.settings.bucket.shared_folder.as_ref().filter(|_| *role == Role::Control);
     let shared = shared.map(|folder| format!(" {folder:?}").replace('%', "%%")).unwrap_or_default();
     let confinement = match role {
-        Role::Worker => "# It makes the sandboxes' cgroups and namespaces, so it is confined by none.\n\
+        Role::Worker => format!(
+            "# It makes the sandboxes' cgroups and namespaces, so it is confined by none.\n\
              Delegate=yes\n\
              TasksMax=infinity\n\
              OOMPolicy=continue\n\
+             Slice={WORKERS_SLICE}\n\
+             MemoryMin={PROTECTED_MB_PER_WORKER}M\n\
              # Tenants pay for their sockets' memory, but could first reach the kernel's limit for the whole machine.\n\
              ExecStartPre=-/bin/sh -c 'all=$$(getconf _PHYS_PAGES); \
              for file in /proc/sys/net/ipv4/tcp_mem /proc/sys/net/ipv4/udp_mem; do echo $$all $$all $$all >$$file; done'"
-            .to_owned(),
+        ),
         _ => format!(
             "CapabilityBoundingSet=CAP_NET_BIND_SERVICE\n\
              NoNewPrivileges=yes\n\

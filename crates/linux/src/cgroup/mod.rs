@@ -21,14 +21,15 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 pub use open_files::OpenFiles;
-use rustix::io::Errno;
-use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
 pub use tree::{Charge, OwnedCgroup, PIDS_PER_SANDBOX, in_own_cgroup, make_root, remove_recorded};
+
+use crate::guard::Sweep;
 
 /// What an empty cgroup may still be charged for, and be used again. It is mostly cached files, which can be dropped.
 const MAX_LEFT_BEHIND: u64 = 4 << 20;
@@ -165,29 +166,12 @@ impl Cgroup {
     /// Kills the processes of a cgroup that has no children one by one, which needs no lock that others hold. It blocks
     /// until none can run again.
     pub fn kill_each(&self) -> anyhow::Result<()> {
-        /// A child that was being forked as its parent was killed is listed a moment later.
-        const QUIET_TIME: Duration = Duration::from_millis(200);
         write(&self.pids, "pids.max", 0)?;
-        let (mut killed, mut last_found) = (HashSet::new(), Instant::now());
-        loop {
-            let (is_quiet, listed) = (last_found.elapsed() >= QUIET_TIME, self.members()?);
-            if listed.is_empty() || (is_quiet && listed.is_subset(&killed)) {
-                return Ok(());
-            }
-            for pid in &listed - &killed {
-                // Its pid may be a stranger's by the time it is opened, so it must still be a member afterwards.
-                match pidfd_open(pid, PidfdFlags::empty()) {
-                    Ok(process) if self.members()?.contains(&pid) => {
-                        _ = pidfd_send_signal(process, Signal::KILL)
-                    }
-                    Ok(_) | Err(Errno::SRCH | Errno::INVAL | Errno::NOENT) => {}
-                    Err(error) => return Err(error.into()),
-                }
-                killed.insert(pid);
-                last_found = Instant::now();
-            }
-            std::thread::sleep(QUIET_TIME / 20);
+        let mut sweep = Sweep::default();
+        while !sweep.kill_members(&self.unified)? {
+            std::thread::sleep(Sweep::ROUND);
         }
+        Ok(())
     }
 
     /// All that the kernel charges to it and to its descendants.
@@ -357,11 +341,12 @@ impl Cgroup {
             .as_ref()
     }
 
-    fn child(&self, name: &str) -> Self {
-        self.descendant(name.as_ref())
+    /// Its directories in version 2, and in the hierarchy that has the controller of pids.
+    pub fn dirs_for_killing(&self) -> [PathBuf; 2] {
+        [self.unified.clone(), self.pids.clone()]
     }
 
-    pub fn descendant(&self, name: &Path) -> Self {
+    fn child(&self, name: &str) -> Self {
         let [unified, cpu, memory, pids] =
             [&self.unified, &self.cpu, &self.memory, &self.pids].map(|dir| dir.join(name));
         Self { unified, cpu, memory, pids }

@@ -412,6 +412,10 @@ impl Cgroup {
                 let _ = write(&leaf, "cgroup.procs", pid);
             }
         }
+        // Memory that is protected for the worker would otherwise be shared with its sandboxes, or lost. Version 1 has none.
+        if let Ok(protected) = read(&self.unified, "memory.min") {
+            _ = write(&leaf, "memory.min", protected.trim());
+        }
         Ok(())
     }
 }

@@ -143,8 +143,11 @@ impl Machine {
             rootless,
         };
         let seats = config.node.hosts.len().max(1) * usize::from(config.settings.sandboxes_per_host.max(1));
-        let (kill_orders, table) = KillOrderTable::new(Cgroup::clone(&cgroup), seats)?;
-        let spawners = init::start(&setup, deadline.as_fd(), table.as_fd())?;
+        let (kill_orders, watch_files) = KillOrderTable::new(Cgroup::clone(&cgroup), seats)?;
+        let spawners = init::start(&setup, deadline.as_fd(), &watch_files)?;
+        if let Some(lacks) = spawners.guard_protection.lacks() {
+            tracing::warn!("on a starved machine the guard may kill runs late, since {lacks}");
+        }
         let (numbers, tasks) = cgroup.pid_limits_around(config.workers_on_machine() as u64)?;
         let pid_limits = PidLimits { numbers, tasks, are_numbers_counted: spawners.leave_pid_numbers };
         cgroup.limit_tasks(pid_limits.for_all_tenants(0))?;
@@ -400,6 +403,10 @@ impl Machine {
     /// The kernel must visit every busy cgroup to answer.
     pub fn cached_file_bytes(&self) -> u64 {
         self.0.cgroup.cached_file_bytes()
+    }
+
+    pub fn guard_protection(&self) -> init::Protection {
+        self.0.spawners.guard_protection
     }
 
     /// Lists a run for the guard, whose [timer](Self::set_guard) must be set no later than `time`. Each seat may have one at once.

@@ -9,7 +9,9 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use model::Ending;
-use rustix::process::{Pid, Signal, WaitOptions, geteuid, getpid, kill_process, waitpid};
+use rustix::process::{
+    Pid, Resource, Signal, WaitOptions, geteuid, getpid, getrlimit, kill_process, waitpid,
+};
 use serde_json::json;
 
 use crate::bench::{Bench, error_type, eventually, invoke, result};
@@ -34,6 +36,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         a_new_worker_does_not_wait_until_the_last_ones_cgroups_are_removed,
         a_second_worker_in_one_directory_is_refused,
         a_worker_that_cannot_isolate_says_why,
+        a_worker_without_root_has_a_guard_whose_memory_is_locked,
         a_worker_without_root_kills_only_the_sandbox_that_hoards_locks,
         a_worker_without_root_kills_a_sandbox_that_hoards_sockets,
     ];
@@ -332,11 +335,11 @@ async fn a_new_worker_kills_what_the_last_ones_guard_could_not(bench: &Bench) {
     // Otherwise the runtime would see its channel close, and leave by itself.
     eventually("it is frozen", || is_frozen(&cgroup)).await;
     // The guard would undo a SIGSTOP, but not a freeze.
-    let guard = only_child_of(Pid::from_child(&worker));
+    let helper = only_child_of(Pid::from_child(&worker));
     let fridge = cgroup.ancestors().nth(3).unwrap().join(&name);
     fs::create_dir(&fridge).unwrap();
-    for helper in [guard, only_child_of(guard)] {
-        fs::write(fridge.join("cgroup.procs"), helper.to_string()).unwrap();
+    for process in [helper, only_child_of(helper)] {
+        fs::write(fridge.join("cgroup.procs"), process.to_string()).unwrap();
     }
     fs::write(fridge.join("cgroup.freeze"), "1").unwrap();
     eventually("both have stopped", || is_frozen(&fridge)).await;
@@ -390,6 +393,19 @@ async fn a_worker_without_root_kills_only_the_sandbox_that_hoards_locks(bench: &
 
 async fn a_worker_without_root_kills_a_sandbox_that_hoards_sockets(bench: &Bench) {
     without_root(bench, "meet socket hoarders").await;
+}
+
+async fn a_worker_without_root_has_a_guard_whose_memory_is_locked(bench: &Bench) {
+    without_root(bench, "meet its guard").await;
+}
+
+async fn meet_its_guard(bench: &Bench) {
+    let may_lock = getrlimit(Resource::Memlock).maximum.is_none_or(|bytes| bytes >= 8 << 20);
+    assert!(bench.machine.guard_protection().is_memory_locked || !may_lock);
+    let name = unique_name();
+    let (mut sandbox, _) = with_a_child(bench, &name).await;
+    let _order = bench.machine.order_kill(&mut sandbox, linux::now());
+    eventually("it is dead", || process_named(&name).is_none()).await;
 }
 
 async fn without_root(bench: &Bench, then: &str) {
@@ -479,6 +495,7 @@ pub fn enter_if_worker() {
         std::io::read_to_string(std::io::stdin()).unwrap();
         Bench::run_in(&std::path::absolute(name).unwrap(), Default::default(), async |bench| {
             match then.as_str() {
+                "meet its guard" => meet_its_guard(bench).await,
                 "meet lock hoarders" => meet_lock_hoarders(bench).await,
                 _ => meet_socket_hoarders(bench).await,
             }
@@ -489,7 +506,9 @@ pub fn enter_if_worker() {
             let (_sandbox, cgroup) = with_a_child(bench, name).await;
             println!("{}", cgroup.display());
             if then == "stop both" {
-                kill_process(only_child_of(getpid()), Signal::STOP).unwrap();
+                let helper = only_child_of(getpid());
+                kill_process(only_child_of(helper), Signal::STOP).unwrap();
+                kill_process(helper, Signal::STOP).unwrap();
             }
             if then.starts_with("stop") {
                 bench.machine.set_guard(Some(linux::now() + Duration::from_millis(500)));
