@@ -10,6 +10,10 @@ use crate::session::Invokes;
 /// The request header that asks a front-end for `Server-Timing`.
 pub const TIMING_HEADER: http::HeaderName = http::HeaderName::from_static("x-lanternfish-timing");
 
+/// The parts of an added wait.
+pub const STAGES: [&str; 10] =
+    ["generator", "client", "frontend", "lease", "network", "queue", "code", "start", "runtime", "handler"];
+
 /// The stages that the platform reports, in microseconds. `docs/functions.md` defines them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ServerTiming {
@@ -42,24 +46,24 @@ impl ServerTiming {
         Some(timing)
     }
 
-    /// Splits a successful invoke's added wait into named parts that add up to it, in milliseconds.
-    pub fn split(self, entry: &Entry) -> [(&'static str, f64); 10] {
+    /// Splits a successful invoke's added wait into the [`STAGES`], in milliseconds.
+    pub fn split(self, entry: &Entry) -> [f64; STAGES.len()] {
         let Self { frontend, lease, network, queue, code, start, run } = self;
         let in_platform = frontend + lease + network + queue + code + start + run;
         let less = |whole: u32, part: u32| f64::from(whole) - f64::from(part);
         let parts_us = [
-            ("generator", entry.sent_after_us.into()),
-            ("client", less(entry.answered_after_us, entry.sent_after_us + in_platform)),
-            ("frontend", frontend.into()),
-            ("lease", lease.into()),
-            ("network", network.into()),
-            ("queue", queue.into()),
-            ("code", code.into()),
-            ("start", start.into()),
-            ("runtime", less(run, entry.run.took_us)),
-            ("handler", less(entry.run.took_us, entry.meant_us)),
+            entry.sent_after_us.into(),
+            less(entry.answered_after_us, entry.sent_after_us + in_platform),
+            frontend.into(),
+            lease.into(),
+            network.into(),
+            queue.into(),
+            code.into(),
+            start.into(),
+            less(run, entry.run.took_us),
+            less(entry.run.took_us, entry.meant_us),
         ];
-        parts_us.map(|(name, us)| (name, us / 1e3))
+        parts_us.map(|us| us / 1e3)
     }
 }
 
@@ -73,7 +77,7 @@ pub(crate) fn of_slowest<'a>(
     timed.sort_by(|(a, _), (b, _)| b.added_ms().total_cmp(&a.added_ms()));
     timed.truncate(timed.len().div_ceil(100));
     let mut means = BTreeMap::<&str, f64>::new();
-    for (stage, ms) in timed.iter().flat_map(|(entry, timing)| timing.split(entry)) {
+    for (stage, ms) in timed.iter().flat_map(|(entry, timing)| STAGES.into_iter().zip(timing.split(entry))) {
         *means.entry(stage).or_default() += ms / timed.len() as f64;
     }
     means
@@ -93,7 +97,7 @@ fn the_stages_add_up_to_the_added_wait() {
         run: Run { took_us: 106_000, ..Run::default() },
         ..Entry::default()
     };
-    let parts = ServerTiming::parse(header).unwrap().split(&entry).map(|(_, ms)| ms);
+    let parts = ServerTiming::parse(header).unwrap().split(&entry);
     assert_eq!(parts, [0.5, 1.25, 0.25, 1.0, 2.0, 3.0, 4.0, 5.0, 1.0, 6.0]);
     assert_eq!(parts.iter().sum::<f64>(), entry.added_ms());
 }

@@ -6,9 +6,11 @@ mod hostile;
 mod options;
 mod plot;
 mod readings;
+mod timings;
 mod variants;
 
 use std::ops::Range;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
 use futures::future::OptionFuture;
@@ -212,10 +214,20 @@ impl<'a> Sale<'a> {
             .await?;
         self.report_readings(&invokes, &readings).await?;
         self.report_figures(&invokes, fault_us);
-        match &lab.options.sale.plot {
-            Some(path) if lab.options.sale.is_one_sale() => plot::draw(self, &invokes, path),
-            Some(path) => plot::draw(self, &invokes, &path.with_extension(format!("{}.svg", self.number))),
-            None => Ok(()),
+        if let Some(path) = &lab.options.sale.plot {
+            plot::draw(self, &invokes, &self.numbered(path, "svg"))?;
+        }
+        if let Some(path) = &lab.options.sale.timings {
+            timings::write(self, &invokes, &self.numbered(path, "csv"))?;
+        }
+        Ok(())
+    }
+
+    /// Of several sales, each has a file of its own.
+    fn numbered(&self, path: &Path, extension: &str) -> PathBuf {
+        match self.lab.options.sale.is_one_sale() {
+            true => path.to_owned(),
+            false => path.with_extension(format!("{}.{extension}", self.number)),
         }
     }
 

@@ -30,6 +30,9 @@ pub struct SaleOptions {
     /// Draw concurrency and wait over time, as SVG. Of several sales, each gets its number in the file's name.
     #[arg(long, value_name = "FILE")]
     pub(super) plot: Option<PathBuf>,
+    /// Write each buyer's wait by stage, as CSV. Several sales' files are numbered in the same way.
+    #[arg(long, value_name = "FILE")]
+    pub(super) timings: Option<PathBuf>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
