@@ -22,6 +22,7 @@ gone from the tree; where it was built, its file names the commit.
 
 **Speed**
 
+- [where-time-goes](where-time-goes.md): the full sale beside the hardware's limit, stage by stage and machine by machine.
 - [performance-before-0.2.0](performance-before-0.2.0.md): every earlier run, with its commit and machine.
 - [default-sale](default-sale.md): the sale with no setting, and the warm path, against release 0.1.0.
 - [slow-cores](slow-cores.md): why a hostile sale refuses buyers when the host takes CPU, and what bounds Fastify's sale.

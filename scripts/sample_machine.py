@@ -18,7 +18,8 @@ def rows(path: str) -> list[list[str]]:
 def kernel_counters() -> dict[str, float]:
     """All times are in seconds."""
     counters = {
-        state: int(ticks) / TICKS_PER_S for state, ticks in zip(CPU_STATES, rows("/proc/stat")[0][1:], strict=False)
+        state: int(ticks) / TICKS_PER_S
+        for state, ticks in zip(CPU_STATES, rows("/proc/stat")[0][1:], strict=False)
     }
     for resource in "cpu", "io", "memory":
         counters[f"{resource}_pressure"] = int(rows(f"/proc/pressure/{resource}")[0][-1].split("=")[1]) / 1e6
@@ -48,7 +49,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seconds", type=float, required=True)
     parser.add_argument("--metrics", metavar="URL", help="a node's page of metrics")
-    parser.add_argument("--process", metavar="NAME=PID", action="append", default=[], help="count its CPU apart")
+    parser.add_argument(
+        "--process", metavar="NAME=PID", action="append", default=[], help="count its CPU apart"
+    )
     options = parser.parse_args()
     pids = dict(process.split("=") for process in options.process)
     end = time.monotonic() + options.seconds
