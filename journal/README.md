@@ -664,6 +664,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [stale_revision_reopens_url](bugs/stale_revision_reopens_url.md): An outdated RevisionId reopened a URL
 - [stalled_link_times_out_stream](bugs/stalled_link_times_out_stream.md): A stream that the platform held up was said to have timed out
 - [stalled_uploads_fill_a_proxys_share](bugs/stalled_uploads_fill_a_proxys_share.md): Behind a load balancer, one stranger could get every tenant's larger calls refused
+- [starved_frontend_runs_large_invokes_late](bugs/starved_frontend_runs_large_invokes_late.md): A front-end that woke up starved ran large invokes after their deadlines
 - [starved_inits_keep_a_worker_overloaded](bugs/starved_inits_keep_a_worker_overloaded.md): Starved inits kept a worker overloaded for good
 - [starved_triggers_miscount_runs](bugs/starved_triggers_miscount_runs.md): On a starved machine, a mapping and six events had other runs than expected
 - [status_and_doctor_report_health_falsely](bugs/status_and_doctor_report_health_falsely.md): `status` and `doctor` misreported nodes

@@ -1,13 +1,20 @@
 """An invoke's timeout counts from when it reached the front-end's machine, and not from when it was read."""
 
 import http.client
+import itertools
 import json
 import signal
+import ssl
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
+from urllib.parse import urlsplit
 
-from harness import INVOKE, Http2, dial, eventually
+import h2.exceptions
+import pytest
+from harness import INVOKE, SAMPLE, Http2, dial, eventually
 
 
 def test_an_invoke_whose_timeout_passes_while_its_front_end_is_paused_does_not_run(own_cluster):
@@ -28,10 +35,7 @@ def test_an_invoke_whose_timeout_passes_while_its_front_end_is_paused_does_not_r
         http2 = Http2(socket)
         cluster.signal(frontend, signal.SIGSTOP)
         try:
-            threads = list(Path(f"/proc/{frontend['pid']}/task").iterdir())
-            eventually(
-                lambda: all("(stopped)" in (it / "status").read_text() for it in threads if it.exists())
-            )
+            eventually(lambda: is_stopped(frontend))
             small, patient = start(), start(INVOKE.replace("sample", "patient"))
             with_little_time_left = start(INVOKE.replace("sample", "hurried"))
             too_large_for_the_socket = pool.submit(start, padding=6_000_000)
@@ -45,3 +49,130 @@ def test_an_invoke_whose_timeout_passes_while_its_front_end_is_paused_does_not_r
         assert [connection.getresponse().status for connection in connections] == [503, 503, 503, 200]
         assert http2.finish(followed_by_another).status == 503
         eventually(lambda: http2.finish(http2.start(tenant.sign("POST", INVOKE))).status == 200)
+
+
+def is_stopped(node):
+    threads = Path(f"/proc/{node['pid']}/task").iterdir()
+    return all("(stopped)" in (it / "status").read_text() for it in threads if it.exists())
+
+
+@contextmanager
+def starved(cluster, node, pause_s):
+    """Lets a stopped node run for 2 ms at a time, with such pauses between."""
+    is_over = threading.Event()
+
+    def starve():
+        while not is_over.is_set():
+            cluster.signal(node, signal.SIGCONT)
+            time.sleep(0.002)
+            cluster.signal(node, signal.SIGSTOP)
+            is_over.wait(pause_s)
+
+    thread = threading.Thread(target=starve)
+    thread.start()
+    try:
+        yield
+    finally:
+        is_over.set()
+        thread.join()
+        cluster.signal(node, signal.SIGCONT)
+
+
+@pytest.fixture
+def one_frontend(own_cluster):
+    cluster = own_cluster("--workers", 1, "--frontends", 1, "--set=frontend_threads=1")
+    tenant = cluster.new_tenant()
+    tenant.deploy(Timeout=2)
+    eventually(lambda: tenant.http("POST", INVOKE).status == 200)
+    return cluster, tenant, cluster.nodes("frontend")[0]
+
+
+def connect(cluster, uses_tls):
+    connection = dial(cluster.endpoints[0])
+    trust = ssl.create_default_context(cafile=cluster.dir / "secrets/ca.pem")
+    return trust.wrap_socket(connection, server_hostname="localhost") if uses_tls else connection
+
+
+def send_by_http1(connection, request):
+    url = urlsplit(request.url)
+    client = http.client.HTTPConnection(url.netloc)
+    client.sock = connection
+    client.request("POST", url.path, request.body, dict(request.headers))
+    response = client.getresponse()
+    response.read()
+    return response.status
+
+
+@pytest.mark.parametrize("pause_s", [0.1, 0.3], ids=["brief_pauses", "long_pauses"])
+def test_no_large_invoke_runs_late_when_the_front_end_wakes_up_starved(one_frontend, pause_s):
+    cluster, tenant, frontend = one_frontend
+    url = tenant.client.create_function_url_config(**SAMPLE, AuthType="AWS_IAM")["FunctionUrl"]
+    body = json.dumps({"padding": "x" * 400_000}).encode()
+
+    def by_http1(path, uses_tls):
+        connection, request = connect(cluster, uses_tls), tenant.sign("POST", path, body)
+        return lambda: send_by_http1(connection, request)
+
+    def by_http2(path, uses_tls):
+        client, request = Http2(connect(cluster, uses_tls)), tenant.sign("POST", path, body)
+
+        def send():
+            try:
+                return client.finish(client.start(request)).status
+            except h2.exceptions.ProtocolError:
+                # It was shed, and h2 takes nothing after a GOAWAY. The count of invokes shows whether it ran.
+                return 503
+
+        return send
+
+    ways = list(itertools.product([by_http1, by_http2], [INVOKE, url], [False, True])) * 8
+    senders = [way(path, uses_tls) for way, path, uses_tls in ways]
+    invokes = cluster.metric("frontend", "lanternfish_frontend_invokes_total")
+    with ThreadPoolExecutor(len(senders)) as pool:
+        cluster.signal(frontend, signal.SIGSTOP)
+        eventually(lambda: is_stopped(frontend))
+        together = threading.Barrier(len(senders) + 1)
+        answers = [pool.submit(lambda send: (together.wait(), send())[1], send) for send in senders]
+        together.wait()
+        time.sleep(4)
+        with starved(cluster, frontend, pause_s):
+            time.sleep(3)
+
+    assert {way for way, answer in zip(ways, answers, strict=True) if answer.result() != 503} == set()
+    assert cluster.metric("frontend", "lanternfish_frontend_invokes_total") == invokes
+    eventually(lambda: tenant.http("POST", INVOKE, body).status == 200)
+
+
+def test_pauses_during_one_upload_add_up(one_frontend):
+    cluster, tenant, frontend = one_frontend
+    tenant.deploy("patient", Timeout=6)
+    request = tenant.sign("POST", INVOKE.replace("sample", "patient"), b"{}")
+    client = Http2(connect(cluster, uses_tls=False))
+    exchange = client.start(request, body=b"", end=False)
+
+    for _ in range(5):
+        client.sync()
+        cluster.signal(frontend, signal.SIGSTOP)
+        eventually(lambda: is_stopped(frontend))
+        time.sleep(1)
+        cluster.signal(frontend, signal.SIGCONT)
+    client.h2.send_data(1, request.body, end_stream=True)
+
+    assert client.finish(exchange).status == 503
+
+
+def test_what_was_sent_after_a_pause_is_not_charged_for_it(one_frontend):
+    cluster, tenant, frontend = one_frontend
+    tenant.deploy("patient", Timeout=10)
+    request = tenant.sign("POST", INVOKE.replace("sample", "patient"), b"{}")
+    idle = connect(cluster, uses_tls=False)
+    assert send_by_http1(idle, request) == 200
+
+    with ThreadPoolExecutor() as pool:
+        cluster.signal(frontend, signal.SIGSTOP)
+        eventually(lambda: is_stopped(frontend))
+        after_its_handshake = pool.submit(lambda: send_by_http1(connect(cluster, uses_tls=True), request))
+        time.sleep(6)
+        cluster.signal(frontend, signal.SIGCONT)
+
+    assert [after_its_handshake.result(), send_by_http1(idle, request)] == [200, 200]

@@ -6,6 +6,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 const HEARTBEAT: Duration = Duration::from_millis(50);
+/// A loop has served all that was ready at the end of a stall by this many heartbeats later, however slowly it runs.
+const HEARTBEATS_TO_CATCH_UP: usize = 5;
 
 /// `T` is a reading of its user's clock.
 pub struct Stalls<T> {
@@ -13,6 +15,8 @@ pub struct Stalls<T> {
     last_heartbeat: Cell<T>,
     last: Cell<Option<Stall<T>>>,
     total_at_heartbeat: Cell<Duration>,
+    /// The totals at the timer's last heartbeats, oldest first.
+    recent_totals: Cell<[Duration; HEARTBEATS_TO_CATCH_UP]>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -28,7 +32,7 @@ impl<T: Copy + Ord + Sub<Output = Duration> + 'static> Stalls<T> {
         let stalls = Rc::new(Self::new(clock(), max_gap));
         let watched = Rc::downgrade(&stalls);
         tokio::task::spawn_local(async move {
-            while watched.upgrade().map(|stalls| stalls.last(clock())).is_some() {
+            while watched.upgrade().map(|stalls| stalls.beat(clock())).is_some() {
                 tokio::time::sleep(HEARTBEAT).await;
             }
         });
@@ -36,7 +40,26 @@ impl<T: Copy + Ord + Sub<Output = Duration> + 'static> Stalls<T> {
     }
 
     fn new(now: T, max_gap: Duration) -> Self {
-        Self { max_gap, last_heartbeat: now.into(), last: None.into(), total_at_heartbeat: Cell::default() }
+        Self {
+            max_gap,
+            last_heartbeat: now.into(),
+            last: None.into(),
+            total_at_heartbeat: Cell::default(),
+            recent_totals: Cell::default(),
+        }
+    }
+
+    fn beat(&self, now: T) {
+        self.last(now);
+        let mut totals = self.recent_totals.get();
+        totals[0] = self.total(now);
+        totals.rotate_left(1);
+        self.recent_totals.set(totals);
+    }
+
+    /// The time lost in the stalls whose backlog the loop may still be working off.
+    pub fn recent(&self, now: T) -> Duration {
+        self.total(now).saturating_sub(self.recent_totals.get()[0])
     }
 
     /// The time lost so far. It includes a stall that has only just ended, whichever task is the first to run again.
@@ -61,6 +84,18 @@ impl<T: Copy + Ord + Sub<Output = Duration> + 'static> Stalls<T> {
         self.last_heartbeat.set(now);
         self.last.get()
     }
+}
+
+#[test]
+fn stalls_stay_recent_and_add_up_until_the_loop_has_caught_up() {
+    let ms = Duration::from_millis;
+    let (stalls, mut now) = (Stalls::new(ms(0), ms(250)), ms(0));
+    let recent = [6050, 200, 3050, 200, 200, 200, 50, 50].map(|gap| {
+        now += ms(gap);
+        stalls.beat(now);
+        stalls.recent(now).as_secs()
+    });
+    assert_eq!(recent, [6, 6, 9, 9, 3, 3, 0, 0]);
 }
 
 #[cfg(test)]

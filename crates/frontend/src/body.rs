@@ -19,7 +19,7 @@ use tokio::task::{JoinHandle, spawn_local, yield_now};
 use tokio::time::timeout;
 
 use crate::admission::Holder;
-use crate::admission::arrival::{Arrival, Stalls};
+use crate::admission::arrival::{Arrival, HeadTimes, Stalls};
 use crate::admission::connections::{Connection, Running, SharedPage};
 use crate::admission::memory::Reservation;
 use crate::admission::requests::over_budget;
@@ -48,7 +48,9 @@ pub struct Upload<'a> {
     /// What the request takes without its body.
     pub head_bytes: usize,
     pub stalls: &'a Stalls,
-    pub waiting_since: Instant,
+    pub head: HeadTimes,
+    /// When it last had to wait for more of its body.
+    pub resumed: Instant,
 }
 
 impl<'a> Upload<'a> {
@@ -124,7 +126,7 @@ impl<'a> Upload<'a> {
 
     /// When the timeout began, if the body has just been read.
     pub fn arrived(&self) -> Arrival {
-        self.connection.arrival(self.stalls, self.waiting_since)
+        self.connection.arrival(self.stalls, self.head, self.resumed)
     }
 
     pub async fn discard(&mut self) {
@@ -145,7 +147,10 @@ impl<'a> Upload<'a> {
         loop {
             // Boxed, so as not to enlarge the future of every invoke.
             match Box::pin(timeout(MEMORY_CHECK_INTERVAL, self.next_piece())).await {
-                Ok(piece) => return piece,
+                Ok(piece) => {
+                    self.resumed = Instant::now();
+                    return piece;
+                }
                 Err(_) if self.memory.may_stay() => {}
                 Err(_) => return Err(over_budget()),
             }

@@ -14,7 +14,7 @@ use model::{ApiError, AuthContext, CallingFunction, NodeConfig, RequestId};
 use sigv4::NormalizedRequest;
 use tokio_rustls::TlsAcceptor;
 
-use crate::admission::arrival::{Stalls, watch_stalls};
+use crate::admission::arrival::{HeadTimes, Stalls, watch_stalls};
 use crate::admission::connections::Connection;
 use crate::admission::memory::{Memory, Reservation, header_bytes};
 use crate::admission::requests::over_budget;
@@ -44,13 +44,19 @@ pub struct Gateway {
     url_domain: String,
     trusted_proxies: Vec<IpNet>,
     pub memory: Rc<Memory>,
-    stalls: Rc<Stalls>,
+    pub stalls: Rc<Stalls>,
     pub(crate) directory: Directory,
     pub(crate) steering: Steering,
     pub(crate) keys: Keys,
     invokes: Invokes,
     rights_turns: Turns,
     pub(crate) proxy: Proxy,
+}
+
+/// A request of which only the head has been parsed. It is boxed, so that its task keeps no room for it while its invoke runs.
+pub struct Unread {
+    request: Request<Incoming>,
+    head: HeadTimes,
 }
 
 impl Gateway {
@@ -79,6 +85,12 @@ impl Gateway {
         })
     }
 
+    /// Must be called as soon as the head has been parsed, since the connection's next read changes what it knows of its times.
+    pub fn date(&self, connection: &Connection, request: Request<Incoming>) -> Box<Unread> {
+        let head = connection.head_times(&self.stalls, request.version() == Version::HTTP_2);
+        Box::new(Unread { request, head })
+    }
+
     pub fn trusts(&self, proxy: IpAddr) -> bool {
         self.trusted_proxies.iter().any(|network| network.contains(&proxy.to_canonical()))
     }
@@ -102,15 +114,14 @@ impl Gateway {
     pub async fn serve(
         self: Rc<Self>,
         connection: Rc<Connection>,
-        request: Box<Request<Incoming>>,
+        unread: Box<Unread>,
     ) -> io::Result<Response<Download>> {
-        let request_id = RequestId::random();
+        let (request, request_id) = (&unread.request, RequestId::random());
         // The server leaves out the body of an answer to HEAD only with HTTP/1.1.
         let drops_body = request.method() == Method::HEAD && request.version() == Version::HTTP_2;
         let mut memory = self.memory.open(&connection.allowance, self.client(&connection, request.headers()));
         // Boxed, since it is far larger than the rest, and is over at once.
-        let (received, stand_in) =
-            Box::pin(self.receive(request, request_id, &connection, &mut memory)).await;
+        let (received, stand_in) = Box::pin(self.receive(unread, request_id, &connection, &mut memory)).await;
         let mut response = match received {
             Received::Invoke(ref order) => {
                 let _running = connection.keep_open_for(order.holder());
@@ -153,11 +164,12 @@ impl Gateway {
     /// invokes may be waiting, and whatever they hold has left the processor's cache by the time they end.
     async fn receive(
         &self,
-        request: Box<Request<Incoming>>,
+        unread: Box<Unread>,
         request_id: RequestId,
         connection: &Connection,
         memory: &mut Reservation,
     ) -> (Received, StandIn) {
+        let Unread { request, head } = *unread;
         let (request, incoming) = request.into_parts();
         let target_bytes = request.uri.path_and_query().map_or(0, |target| target.as_str().len());
         let head_bytes = OVERHEAD_BYTES
@@ -169,8 +181,15 @@ impl Gateway {
         let request = NormalizedRequest::new(request);
         let mut routed =
             request.as_ref().map(|request| (Route::among_domains(request, &self.directory), request));
-        let (stalls, waiting_since) = (&*self.stalls, connection.waiting_since(&self.stalls));
-        let mut upload = Upload { incoming, connection, memory, head_bytes, stalls, waiting_since };
+        let mut upload = Upload {
+            incoming,
+            connection,
+            memory,
+            head_bytes,
+            stalls: &self.stalls,
+            head,
+            resumed: head.read,
+        };
         if let Err(error) = upload.hold(0) {
             return (Received::Answered(error::refuse(error)), stand_in_for(routed.ok()));
         }

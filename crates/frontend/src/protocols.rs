@@ -72,7 +72,7 @@ impl Protocols {
         let service = service_fn(|request: Request<_>| {
             let (guard, connection) =
                 (RequestGuard::new(connection.clone(), request.version()), connection.clone());
-            let request = Box::new(request.map(Incoming::Left));
+            let request = self.gateway.date(&connection, request.map(Incoming::Left));
             self.gateway.clone().serve(connection.clone(), request).map_ok(move |mut response| {
                 count(guard, &response);
                 if connection.is_leaving.get() {
@@ -98,8 +98,7 @@ impl Protocols {
         let guard = RequestGuard::new(connection.clone(), request.version());
         let (task, registration) = connection.is_shared().then(AbortHandle::new_pair).unzip();
         let (gateway, connection) = (self.gateway.clone(), connection.clone());
-        // Boxed, so that the task keeps no room for it while its invoke runs.
-        let request = Box::new(request.map(Incoming::Right));
+        let request = gateway.date(&connection, request.map(Incoming::Right));
         let answer = move || async move {
             let mut response = gateway.serve(connection, request).await?;
             count(guard, &response);

@@ -1,7 +1,6 @@
 //! One thread's connections, from their first byte to their close.
 
 use std::io;
-use std::os::fd::AsRawFd;
 use std::rc::Rc;
 
 use tokio::net::TcpStream;
@@ -9,7 +8,7 @@ use tokio::task::{spawn_local, yield_now};
 use tokio::time::{MissedTickBehavior, interval};
 
 use crate::admission::accept_queue::{AcceptQueue, Accepted};
-use crate::admission::arrival::Socket;
+use crate::admission::arrival::{Socket, TimedSocket};
 use crate::admission::connections::{Connection, Connections};
 use crate::admission::refusal::{linger, refuse};
 use crate::admission::timers::read_timeout;
@@ -91,7 +90,7 @@ async fn greet(
 ) -> io::Result<()> {
     let socket = TcpStream::from_std(socket)?;
     socket.set_nodelay(true)?;
-    connection.socket.set(Some(Socket::new(socket.as_raw_fd())));
+    connection.socket.set(Some(Socket::new(&socket)));
     connection.is_local.set(socket.local_addr()?.ip() == connection.peer);
     connection.is_trusted_proxy.set(gateway.trusts(connection.peer));
     let mut first = [0];
@@ -109,10 +108,11 @@ async fn greet(
             }
             connection.uses_tls.set(stream.is_encrypted());
             connection.function.get_or_init(|| function.into());
-            http.converse(stream, connection).await
+            http.converse(TimedSocket::new(stream, connection, &gateway.stalls), connection).await
         })
         .await;
     }
+    let socket = TimedSocket::new(socket, connection, &gateway.stalls);
     if first != [TLS_HANDSHAKE_RECORD] {
         return http.converse(socket, connection).await;
     }
@@ -121,6 +121,7 @@ async fn greet(
         let handshake = connection.handshake(gateway.tls.accept(socket));
         let socket = read_timeout(HANDSHAKE_TIMEOUT, handshake).await?;
         connection.uses_tls.set(true);
+        connection.note_handshake();
         http.converse(socket, connection).await
     })
     .await

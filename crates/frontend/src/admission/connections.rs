@@ -32,7 +32,6 @@ pub struct Connection {
     pub reads: ReadState,
     /// Until the connection is closed.
     pub socket: Cell<Option<Socket>>,
-    pub(super) last_http1_answer: Cell<Option<std::time::Instant>>,
     pub allowance: Rc<Allowance>,
     /// Only [a shared connection](Self::is_shared) has these, oldest first.
     pages: RefCell<Vec<Weak<SharedPage>>>,
@@ -235,7 +234,6 @@ impl Connections {
             peer,
             reads: ReadState::new(self.read_limits.clone(), Holder::stranger(peer)),
             socket: Cell::new(None),
-            last_http1_answer: Cell::new(None),
             allowance: Allowance::new(Holder::stranger(peer)),
             pages: RefCell::default(),
             is_http2: Cell::new(false),

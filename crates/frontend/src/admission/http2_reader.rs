@@ -70,7 +70,7 @@ impl Http2Reader {
                 self.granted_bytes = ready!(self.poll_turn(socket, connection, cx))?;
             } else if self.queue.drops_new_streams() {
                 // The server's buffer may have room for only a few bytes, and dropped bytes never make it grow.
-                if ready!(self.queue.poll_chunk(socket, cx))? == 0 {
+                if ready!(self.queue.poll_chunk(socket, connection, cx))? == 0 {
                     return Poll::Ready(Ok(()));
                 }
             } else {
@@ -79,15 +79,17 @@ impl Http2Reader {
                 let read = &buffer.filled()[start..];
                 if read.is_empty() || self.try_turn(connection, read) {
                     reads.delay.set(Duration::ZERO);
+                    reads.backlog_since.set(connection.backlog_since());
                     return Poll::Ready(Ok(()));
                 }
-                self.queue.push(read);
+                self.queue.push(read, connection.backlog_since());
                 buffer.set_filled(start);
             }
         }
         // The last requests before a connection was shed may not have looked at their delay yet.
         if !self.queue.drops_new_streams() {
             reads.delay.set(self.queue.delay());
+            reads.backlog_since.set(self.queue.backlog_since());
         }
         self.granted_bytes -= self.queue.pop(buffer, self.granted_bytes);
         Poll::Ready(Ok(()))
@@ -144,7 +146,7 @@ impl Http2Reader {
             Some(wait) => wait,
             None => {
                 let max_cost = max_turn_cost(connection);
-                queue.read_ahead(socket, holder, max_cost, cx)?;
+                queue.read_ahead(socket, connection, max_cost, cx)?;
                 let (bytes, cost) = queue.measure_turn(max_cost);
                 // What is left of a connection that was shed is little, and the GOAWAY waits for it.
                 let key = (!queue.drops_new_streams()).then_some(holder);
@@ -165,7 +167,7 @@ impl Http2Reader {
                     return Poll::Ready(Ok(0));
                 }
                 let before = queue.bytes();
-                queue.read_ahead(socket, holder, usize::MAX, cx)?;
+                queue.read_ahead(socket, connection, usize::MAX, cx)?;
                 // A socket that held this much may have been full, with more waiting at the client.
                 let was_full = queue.bytes() - before >= FULL_SOCKET_BYTES;
                 let interval = if was_full { READ_AHEAD_INTERVAL / 10 } else { READ_AHEAD_INTERVAL };

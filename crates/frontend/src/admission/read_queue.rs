@@ -14,14 +14,13 @@ use bytes::{Buf, Bytes};
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::time::Instant;
 
-use super::Holder;
+use super::connections::Connection;
 use super::frames::{Frames, NewStreamFilter};
 use super::memory::Charge;
 use super::tuning::READ_CHUNK_BYTES;
 
 pub struct ReadQueue {
-    /// With the time at which each was taken from the socket.
-    chunks: VecDeque<(Instant, Bytes)>,
+    chunks: VecDeque<Chunk>,
     bytes: usize,
     charge: Charge,
     /// Since when bytes have been left in the socket for want of memory. They are taken to be that old.
@@ -29,6 +28,13 @@ pub struct ReadQueue {
     /// The position of the first chunk in the connection's frames.
     pub frames: Frames,
     pub filter: Option<NewStreamFilter>,
+}
+
+struct Chunk {
+    bytes: Bytes,
+    /// When it was taken from the socket, and [`Connection::backlog_since`] at that time.
+    read: Instant,
+    backlog_since: Option<std::time::Instant>,
 }
 
 impl ReadQueue {
@@ -51,12 +57,13 @@ impl ReadQueue {
         self.bytes
     }
 
-    pub fn push(&mut self, bytes: &[u8]) {
+    pub fn push(&mut self, bytes: &[u8], backlog_since: Option<std::time::Instant>) {
         let chunk: Bytes = self.filter.as_mut().map_or_else(|| bytes.to_vec(), |it| it.apply(bytes)).into();
         if !chunk.is_empty() {
             self.bytes += chunk.len();
             self.charge.set(self.bytes);
-            self.chunks.push_back((self.behind_since.unwrap_or_else(Instant::now), chunk));
+            let read = self.behind_since.unwrap_or_else(Instant::now);
+            self.chunks.push_back(Chunk { bytes: chunk, read, backlog_since });
         }
     }
 
@@ -64,17 +71,17 @@ impl ReadQueue {
     pub fn read_ahead(
         &mut self,
         socket: &mut (impl AsyncRead + Unpin),
-        holder: Holder,
+        connection: &Connection,
         max_bytes: usize,
         cx: &mut Context,
     ) -> io::Result<()> {
         while self.bytes < max_bytes {
-            self.charge.hand_to(holder);
+            self.charge.hand_to(connection.reads.signer.get());
             if !self.charge.is_fair() {
                 self.behind_since.get_or_insert_with(Instant::now);
                 break;
             }
-            if matches!(self.poll_chunk(socket, cx)?, Poll::Pending | Poll::Ready(0)) {
+            if matches!(self.poll_chunk(socket, connection, cx)?, Poll::Pending | Poll::Ready(0)) {
                 break;
             }
         }
@@ -85,12 +92,13 @@ impl ReadQueue {
     pub fn poll_chunk(
         &mut self,
         socket: &mut (impl AsyncRead + Unpin),
+        connection: &Connection,
         cx: &mut Context,
     ) -> Poll<io::Result<usize>> {
         let mut space = [MaybeUninit::uninit(); READ_CHUNK_BYTES];
         let mut chunk = ReadBuf::uninit(&mut space);
         ready!(self.poll_socket(socket, cx, &mut chunk))?;
-        self.push(chunk.filled());
+        self.push(chunk.filled(), connection.backlog_since());
         Poll::Ready(Ok(chunk.filled().len()))
     }
 
@@ -113,23 +121,27 @@ impl ReadQueue {
     pub fn measure_turn(&self, max_cost: usize) -> (usize, usize) {
         let mut frames = self.frames;
         let mut cost = 0;
-        let lengths = self.chunks.iter().map(|(_, chunk)| frames.advance(chunk, &mut cost, max_cost));
+        let lengths = self.chunks.iter().map(|chunk| frames.advance(&chunk.bytes, &mut cost, max_cost));
         (lengths.take_while(|&length| length > 0).sum(), cost)
     }
 
     /// How long the oldest bytes have waited.
     pub fn delay(&self) -> Duration {
-        self.chunks.front().map_or(Duration::ZERO, |(since, _)| since.elapsed())
+        self.chunks.front().map_or(Duration::ZERO, |chunk| chunk.read.elapsed())
+    }
+
+    pub fn backlog_since(&self) -> Option<std::time::Instant> {
+        self.chunks.front()?.backlog_since
     }
 
     /// Moves up to `max_bytes` of the first chunk to `buffer`, and returns how many.
     pub fn pop(&mut self, buffer: &mut ReadBuf, max_bytes: usize) -> usize {
-        let Some((_, chunk)) = self.chunks.front_mut() else { return 0 };
+        let Some(Chunk { bytes: chunk, .. }) = self.chunks.front_mut() else { return 0 };
         let length = chunk.len().min(buffer.remaining()).min(max_bytes);
         self.frames.advance(&chunk[..length], &mut 0, usize::MAX);
         buffer.put_slice(&chunk[..length]);
         chunk.advance(length);
-        self.chunks.pop_front_if(|(_, chunk)| chunk.is_empty());
+        self.chunks.pop_front_if(|chunk| chunk.bytes.is_empty());
         self.bytes -= length;
         self.charge.set(self.bytes);
         length
@@ -140,8 +152,8 @@ impl ReadQueue {
         self.filter = Some(NewStreamFilter::starting_at(self.frames));
         self.bytes = 0;
         self.charge.set(0);
-        for (_, chunk) in std::mem::take(&mut self.chunks) {
-            self.push(&chunk);
+        for chunk in std::mem::take(&mut self.chunks) {
+            self.push(&chunk.bytes, chunk.backlog_since);
         }
     }
 

@@ -68,6 +68,8 @@ pub struct ReadState {
     bad_request_lead: Cell<u32>,
     /// How long the bytes that were read last had waited, or with HTTP/1.1, the current request.
     pub delay: Cell<Duration>,
+    /// HTTP/2 only: [`Connection::backlog_since`], as it was when those bytes left the socket.
+    pub(super) backlog_since: Cell<Option<std::time::Instant>>,
 }
 
 impl ReadState {
@@ -77,6 +79,7 @@ impl ReadState {
             signer: Cell::new(stranger),
             bad_request_lead: Cell::new(0),
             delay: Cell::new(Duration::ZERO),
+            backlog_since: Cell::new(None),
         }
     }
 
@@ -167,6 +170,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for ScheduledSocket<S> {
                 } else if *matched + read.len() < HTTP2_START.len() {
                     *matched += read.len();
                 } else {
+                    connection.reads.backlog_since.set(connection.backlog_since());
                     let reader = Http2Reader::new(connection, &[&HTTP2_START[..*matched], read].concat());
                     *protocol = Protocol::Http2(Box::new(reader));
                 }

@@ -122,8 +122,10 @@ impl RequestGuard {
 
 impl Drop for RequestGuard {
     fn drop(&mut self) {
-        let Connection { reads, owes_turn, is_http2, last_http1_answer, .. } = &*self.connection;
-        last_http1_answer.set((!is_http2.get()).then(std::time::Instant::now));
+        let Connection { reads, owes_turn, is_http2, .. } = &*self.connection;
+        if !is_http2.get() {
+            self.connection.note_http1_answer();
+        }
         // A request that was not a synchronous invoke takes its turn afterwards, or leaves that to the next.
         owes_turn.update(|owes| owes && !reads.limits.scheduler.try_turn(HTTP1_REQUEST_COST));
         reads.note_request(self.was_bad);
