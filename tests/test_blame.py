@@ -12,7 +12,7 @@ from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM, pidfd_send_signal
 
 import pytest
-from harness import ROOT, Hold, eventually, zip_of
+from harness import ROOT, Hold, eventually, known_bug, symptom, zip_of
 from harness.events import dead_letters, send
 from harness.guard import guard_of, held, helper_of
 from harness.hostile import worker
@@ -109,7 +109,7 @@ def test_a_caller_whose_worker_is_stopped_is_not_told_of_a_timeout(cluster):
             assert answer.result().error["errorType"] == UNKNOWN
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/busy_worker_hides_a_timeout.md")
+@known_bug("busy_worker_hides_a_timeout")
 def test_a_timeout_is_reported_though_the_worker_stalls_at_that_moment(cluster):
     """Its front-end sees just what it does in the test above, so no rule can pass both."""
     tenant = deploy(cluster.new_tenant(), Timeout=5)
@@ -118,7 +118,14 @@ def test_a_timeout_is_reported_though_the_worker_stalls_at_that_moment(cluster):
         answer = pool.submit(tenant.invoke, event=hold.event)
         eventually(lambda: hold.runs)
         with stopped(worker(cluster)):
-            assert answer.result().error["errorType"] == "Sandbox.Timedout"
+            error = answer.result().error
+
+    symptom(
+        "had not answered by the deadline" in error["errorMessage"]
+        or "stopped answering" in error["errorMessage"],
+        error,
+    )
+    assert error["errorType"] == "Sandbox.Timedout"
 
 
 @pytest.mark.parametrize("result_bytes", [1, 1_000_000])
@@ -267,20 +274,26 @@ def test_a_kill_for_a_limit_that_is_not_the_functions_is_not_its_error(cluster, 
     assert tenant.invoke(event=event).error["errorType"] == UNKNOWN
 
 
-@pytest.mark.xfail(os.geteuid() != 0, strict=True, reason="journal/bugs/limits_that_are_only_sampled.md")
+@known_bug("limits_that_are_only_sampled", where=os.geteuid() != 0)
 def test_a_child_that_ran_out_of_memory_in_an_earlier_run_explains_no_later_death(cluster):
     tenant = deploy(cluster.new_tenant(), MemorySize=128)
 
-    assert tenant.invoke(event={"child_mb": 200}).result == SIGKILL
+    def lose_a_child():
+        answer = tenant.invoke(event={"child_mb": 200})
+        # Where the limit is only sampled, the child outlives it, or the whole sandbox is killed.
+        symptom(answer.payload == 0 or "Runtime.OutOfMemory" in str(answer.payload), answer.payload)
+        assert answer.result == SIGKILL
+
+    lose_a_child()
     assert tenant.invoke(event={"exit": 3}).error["errorType"] == "Runtime.ExitError"
 
-    assert tenant.invoke(event={"child_mb": 200}).result == SIGKILL
+    lose_a_child()
     with ThreadPoolExecutor() as pool, Hold() as hold:
         answer = pool.submit(tenant.invoke, event=hold.event)
         os.kill(eventually(lambda: init_of(hold)), SIGKILL)
         assert answer.result().error["errorType"] == UNKNOWN
 
-    assert tenant.invoke(event={"child_mb": 200}).result == SIGKILL
+    lose_a_child()
     assert tenant.invoke(event={"heap_mb": 200}).error["errorType"] == "Runtime.OutOfMemory"
 
 
@@ -328,12 +341,15 @@ def test_a_kill_of_the_runtime_alone_by_another_program_is_not_the_functions_err
             assert killed_from_outside(tenant, number, Qualifier=version) == UNKNOWN, (kind, number)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/kill_by_another_program_is_blamed_on_function.md")
+@known_bug("kill_by_another_program_is_blamed_on_function")
 def test_nor_is_it_once_the_function_has_killed_a_child(cluster):
     tenant = deploy(cluster.new_tenant(), Timeout=60)
     kills_a_child = "os.kill(os.fork() or time.sleep(60), 9), os.wait()"
 
-    assert killed_from_outside(tenant, SIGKILL, first=kills_a_child) == UNKNOWN
+    error_type = killed_from_outside(tenant, SIGKILL, first=kills_a_child)
+
+    symptom(error_type == "Runtime.ExitError")
+    assert error_type == UNKNOWN
 
 
 OWN_KILLS = [

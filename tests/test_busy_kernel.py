@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import Hold, eventually, require, run, zip_of
+from harness import Hold, eventually, known_bug, require, run, symptom, zip_of
 from harness.hostile import Function
 
 SHIM = r"""
@@ -55,7 +55,7 @@ def test_a_timeout_while_the_lock_is_busy_kills_no_other_sandbox(cluster, lock):
     assert bystander.result().result
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/kernel_locks_are_shared.md")
+@known_bug("kernel_locks_are_shared")
 def test_a_frozen_sandbox_serves_an_invoke_while_the_lock_is_busy(cluster, lock):
     function = Function(cluster.new_tenant(), Timeout=3)
     sandbox = function.attack("start_daemon", "return").result["sandbox"]
@@ -67,4 +67,6 @@ def test_a_frozen_sandbox_serves_an_invoke_while_the_lock_is_busy(cluster, lock)
 
     lock.touch()
 
-    assert function.attack("nothing").result["sandbox"] == sandbox
+    answer = function.attack("nothing")
+    symptom("Lanternfish.OutcomeUnknown" in str(answer.payload), answer.payload)
+    assert answer.result["sandbox"] == sandbox

@@ -12,7 +12,7 @@ from pathlib import Path
 from signal import SIGCONT, SIGSTOP, SIGTERM
 
 import pytest
-from harness import Hold, eventually, zip_of
+from harness import Hold, eventually, known_bug, symptom, zip_of
 
 PIDFD_GETFD = 438
 SO_ATTACH_FILTER = 26
@@ -135,13 +135,7 @@ def test_a_run_that_waits_for_its_sandbox_never_begins_once_its_link_has_broken(
         assert runs_once_all_have_ended(cluster, hold) == 0
 
 
-class BeganLate(Exception):
-    pass
-
-
-@pytest.mark.xfail(
-    raises=BeganLate, strict=True, reason="journal/bugs/run_begins_after_its_caller_was_answered.md"
-)
+@known_bug("run_begins_after_its_caller_was_answered")
 @pytest.mark.skipif(os.geteuid() != 0, reason="taking a node's sockets takes root")
 def test_nor_does_one_whose_runtime_stands_still_just_before_the_handler(own_cluster):
     """A profiler's hook stands in for a pause at that instruction."""
@@ -159,8 +153,7 @@ def test_nor_does_one_whose_runtime_stands_still_just_before_the_handler(own_clu
         pause.release()
 
         eventually(lambda: handler.runs or "REPORT" in tenant.cli("logs", "sample").stdout)
-        if handler.runs:
-            raise BeganLate
+        symptom(handler.runs)
 
 
 def test_a_first_run_never_begins_once_the_second_has_answered(own_cluster):

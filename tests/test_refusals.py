@@ -12,8 +12,11 @@ from urllib.parse import urlsplit
 
 import h2.events
 import pytest
-from harness import INVOKE, Http2, dial, eventually
+from harness import INVOKE, Http2, dial, eventually, known_bug, symptom
 from test_scarce_worker import cgroup_of
+
+# A tenth of a core would be to scale, but a fast machine may then pass. A fortieth stands for a slow core, and always fails.
+SLOW_CORE = 1000, 40_000
 
 
 @pytest.fixture
@@ -35,19 +38,6 @@ def cluster(own_cluster):
         for pid in (cgroup / "cgroup.procs").read_text().split():
             (cgroup.parent / "cgroup.procs").write_text(pid)
         cgroup.rmdir()
-
-
-def fails_on_slow_cores(bug):
-    """A tenth of a core is to scale, and a fast machine may pass. A fortieth stands for a slow core, and always fails."""
-
-    def case(name, cpu, strict):
-        return pytest.param(
-            cpu, id=name, marks=pytest.mark.xfail(strict=strict, reason=f"journal/bugs/{bug}.md")
-        )
-
-    return pytest.mark.parametrize(
-        "cpu", [case("tenth", (2000, 20_000), False), case("fortieth", (1000, 40_000), True)]
-    )
 
 
 @contextmanager
@@ -85,23 +75,24 @@ def flooding(tenant, endpoint, count):
                 key.fileobj.close()
 
 
-@fails_on_slow_cores("refusals_take_no_turns")
-def test_refusing_a_tenant_on_all_the_connections_that_it_may_have_fails_no_neighbour(cluster, cpu):
+@known_bug("refusals_take_no_turns")
+def test_refusing_a_tenant_on_all_the_connections_that_it_may_have_fails_no_neighbour(cluster):
     flooder, neighbour = cluster.new_tenant(1000), cluster.new_tenant()
     for tenant in flooder, neighbour:
         tenant.deploy(Timeout=1)
         eventually(lambda tenant=tenant: tenant.http("POST", INVOKE, {}).status == 200)
 
-    cluster.slow_down(*cpu)
+    cluster.slow_down(*SLOW_CORE)
     with flooding(flooder, cluster.endpoints[0], 1700):
         end = time.monotonic() + 8
         while time.monotonic() < end:
             answer = neighbour.http("POST", INVOKE, {})
+            symptom(answer.status == 503 or b"OutcomeUnknown" in answer.data, answer.data)
             assert (answer.status, answer.data) == (200, b"{}")
 
 
-@fails_on_slow_cores("shared_connection_shares_its_queue")
-def test_a_flood_costs_a_tenant_on_the_same_http2_connection_no_invoke(cluster, cpu):
+@known_bug("shared_connection_shares_its_queue")
+def test_a_flood_costs_a_tenant_on_the_same_http2_connection_no_invoke(cluster):
     flooder, neighbour = cluster.new_tenant(1000), cluster.new_tenant()
     for tenant in flooder, neighbour:
         tenant.deploy()
@@ -112,9 +103,10 @@ def test_a_flood_costs_a_tenant_on_the_same_http2_connection_no_invoke(cluster, 
         client.start(flood)
     last, client.socket = client.start(neighbour.sign("POST", INVOKE)), connection
 
-    cluster.slow_down(*cpu)
+    cluster.slow_down(*SLOW_CORE)
     connection.sendall(burst)
 
     while not last.ended:
         assert not any(isinstance(event, h2.events.ConnectionTerminated) for event in client.pump())
+    symptom(last.status == 503)
     assert last.status == 200

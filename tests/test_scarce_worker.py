@@ -9,7 +9,7 @@ from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
 import pytest
-from harness import Hold, eventually, returning, skip_unless, systemd, zip_of
+from harness import Hold, eventually, known_bug, returning, skip_unless, symptom, systemd, zip_of
 from harness.hostile import Function
 from harness.tenant import SANDBOX_KINDS
 
@@ -149,7 +149,7 @@ def handler(event, context):
 """
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/two_tenants_take_all_pids.md")
+@known_bug("two_tenants_take_all_pids")
 def test_tenants_that_take_the_last_pids_within_one_round_leave_a_neighbour_some(with_400_pids):
     """The worker is stopped, so that it surely has no round between them."""
     cluster, worker = with_400_pids, with_400_pids.node("worker-0")
@@ -170,6 +170,7 @@ def test_tenants_that_take_the_last_pids_within_one_round_leave_a_neighbour_some
             done.release()
             cluster.signal(worker, SIGCONT)
 
+    symptom("can't start new thread" in str(run.result().payload), run.result().payload)
     assert run.result().result is None
 
 
@@ -372,7 +373,7 @@ def test_broken_code_that_had_no_room_for_its_template_does_not_go_live(with_102
     eventually(lambda: version("broken")["State"] == "Failed", within=120)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/long_runs_keep_borrowed_seats.md")
+@known_bug("long_runs_keep_borrowed_seats")
 def test_a_tenant_gets_its_share_of_seats_beside_runs_that_sleep(own_cluster):
     cluster = own_cluster(*ONE_WORKER, "--set", "sandboxes_per_host=32")
     hog, shop = cluster.new_tenant(), cluster.new_tenant()
@@ -384,4 +385,5 @@ def test_a_tenant_gets_its_share_of_seats_beside_runs_that_sleep(own_cluster):
                 before, run = hold.runs, pool.submit(tenant.invoke, event=hold.event)
                 eventually(lambda hold=hold, before=before, run=run: hold.runs > before or run.done())
 
+        symptom(run.done() and "ServiceException" in str(run.exception()), buying.runs)
         assert buying.runs == 6

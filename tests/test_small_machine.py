@@ -14,7 +14,7 @@ from zipfile import ZIP_STORED
 
 import pytest
 from botocore.exceptions import ClientError
-from harness import Hold, at_once, events, eventually, systemd, zip_of
+from harness import INVOKE, Hold, at_once, events, eventually, known_bug, symptom, systemd, zip_of
 from harness.events import dead_letters, send
 
 SOURCE = """
@@ -269,10 +269,8 @@ def test_if_they_grow_before_the_worker_looks_the_kernel_kills_only_the_hogs_pro
             cluster.signal(worker, SIGCONT)
 
 
-@pytest.mark.xfail(
-    not os.path.exists("/sys/fs/cgroup/cgroup.controllers"),
-    strict=True,
-    reason="journal/bugs/own_error_is_hidden_on_a_full_worker.md",
+@known_bug(
+    "own_error_is_hidden_on_a_full_worker", where=not os.path.exists("/sys/fs/cgroup/cgroup.controllers")
 )
 def test_a_handlers_own_error_stands_though_it_has_waited_for_memory(small_machine):
     cluster = small_machine(800)
@@ -289,6 +287,7 @@ def test_a_handlers_own_error_stands_though_it_has_waited_for_memory(small_machi
         finally:
             cluster.signal(worker, SIGCONT)
 
+    symptom("no more memory for this account" in run.result().error["errorMessage"])
     assert run.result().error["errorType"] == "AttributeError"
 
 
@@ -381,7 +380,7 @@ def test_an_init_that_is_refused_memory_is_not_the_functions_failure(small_machi
         code = zip_of({"index.py": f"{SAVES}\nhandler({hold.event | {'mb': 700}}, None)"})
         no_template = {"Variables": {"LD_PRELOAD": "libm.so.6"}}
         shop.deploy(code=code, Timeout=100, EphemeralStorage={"Size": 1024}, Environment=no_template)
-        run = pool.submit(shop.invoke)
+        run = pool.submit(shop.http, "POST", INVOKE, {"mb": 0})
         eventually(lambda: hold.runs)
         cluster.signal(worker, SIGSTOP)
         try:
@@ -389,8 +388,10 @@ def test_an_init_that_is_refused_memory_is_not_the_functions_failure(small_machi
             eventually(was_refused)
         finally:
             cluster.signal(worker, SIGCONT)
+        # The handler has not begun, so the platform tries again.
+        eventually(lambda: hold.release() or run.done(), within=120)
 
-    assert run.result().error["errorType"] == "Lanternfish.OutcomeUnknown"
+    assert run.result().status == 503 or run.result().data == b"0", run.result().data
 
 
 def test_a_large_run_outlives_a_larger_tenants_many_small_ones(small_machine):
@@ -405,7 +406,7 @@ def test_a_large_run_outlives_a_larger_tenants_many_small_ones(small_machine):
         assert shop.invoke(event={"mb": 260, "pause": 0.05}).result == "finished"
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/memory_is_overcommitted.md")
+@known_bug("memory_is_overcommitted")
 def test_and_those_small_ones_outlive_it(small_machine):
     cluster = small_machine(800)
     borrower, shop, runs = tenant_in(cluster), tenant_in(cluster), []
@@ -416,6 +417,7 @@ def test_and_those_small_ones_outlive_it(small_machine):
             eventually(lambda count=count: hold.runs > count)
         large = shop.invoke(event={"mb": 350, "pause": 0.02})
 
+    symptom(any("Lanternfish.OutcomeUnknown" in str(run.result().payload) for run in runs))
     assert [run.result().result for run in runs] == ["finished"] * 12
     if large.payload != "finished":
         pytest.skip("the large run ended before it needed their memory")

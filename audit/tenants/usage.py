@@ -108,14 +108,19 @@ def throttles_are_counted_once(record: Record) -> Verdicts:
 
 
 def bills_are_true(record: Record) -> Verdicts:
-    """GB-seconds are no less than the witness saw, and no more than the callers waited for runs that began."""
+    """GB-seconds are no less than the witness saw, and no more than the callers waited for runs that began.
+
+    A run whose caller never learnt its end may have been stopped by the platform, and is then free.
+    """
 
     def gigabytes(function: str) -> float:
         return MEMORY_MB[function] / 1024
 
     for bill in (it for it in endings(record, "bill") if f"{it.tenant}/a" in MEMORY_MB):
         runs, calls = runs_of(record, f"{bill.tenant}/"), calls_of(record, f"{bill.tenant}/")
-        least = sum((it.until - it.began) * gigabytes(it.code.rsplit("/", 1)[0]) for it in kept(record, runs))
+        unknown = {it.token for it in calls if it.status is None or it.error == "Lanternfish.OutcomeUnknown"}
+        due = [it for it in kept(record, runs) if it.token not in unknown]
+        least = sum((it.until - it.began) * gigabytes(it.code.rsplit("/", 1)[0]) for it in due)
         served = [call for call in calls if call.status in (200, None)]
         most = sum((longest(record, it) + 0.001) * gigabytes(it.function) for it in served)
         yield (bill, least, most), least <= bill.gb_seconds <= most

@@ -114,12 +114,16 @@ impl Failed {
     /// `None` for a success.
     pub fn of(outcome: &Outcome, timeout: Duration) -> Option<Self> {
         let was_cut_short = |ms: u32| Duration::from_millis(ms.into()) + EVENT_TIMEOUT_TOLERANCE < timeout;
-        match (outcome.ending, outcome.timed_out_after_ms) {
+        match (outcome.ending, outcome.timeout) {
             (Ending::Success, _) => None,
             _ if outcome.has_outgrown_worker() => Some(Self::Function),
             (Ending::PlatformError, _) => Some(Self::Interrupted),
-            (Ending::FunctionError, Some(0)) => Some(Self::InitTimedOut),
-            (Ending::FunctionError, Some(ms)) if was_cut_short(ms) => Some(Self::Interrupted),
+            (Ending::FunctionError, Some(model::Timeout::InInit)) => Some(Self::InitTimedOut),
+            (Ending::FunctionError, Some(model::Timeout::InHandler { after_ms }))
+                if was_cut_short(after_ms) =>
+            {
+                Some(Self::Interrupted)
+            }
             (Ending::FunctionError, _) => Some(Self::Function),
         }
     }
@@ -240,7 +244,10 @@ pub mod tests {
     #[test]
     fn a_timeout_is_an_attempt_only_if_the_handler_had_its_time() {
         let timed_out = |cold_start_ms: u32, handler_ms| {
-            let outcome = Outcome::timed_out(RequestId::random(), 3).after(Duration::from_millis(handler_ms));
+            let outcome = Outcome {
+                timeout: Some(model::Timeout::from(handler_ms)),
+                ..Outcome::timed_out(RequestId::random(), 3)
+            };
             Failed::of(
                 &Outcome { cold_start_us: Some(cold_start_ms * 1000), ..outcome },
                 Duration::from_secs(3),

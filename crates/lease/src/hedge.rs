@@ -67,7 +67,7 @@ impl Hedge {
             HedgeEvent::First(event) => self.first = Some(event),
             // The second run has only what was left of the time, so its timeout says little about the function.
             HedgeEvent::Second(Ok(Answer { outcome, .. }))
-                if outcome.ending == Ending::PlatformError || outcome.timed_out_after_ms.is_some() =>
+                if outcome.ending == Ending::PlatformError || outcome.timeout.is_some() =>
             {
                 self.second = Second::Inconclusive(outcome);
             }

@@ -58,10 +58,35 @@ pub struct Outcome {
     pub log_tail: Option<Bytes>,
     /// How long it waited on its worker for a sandbox to start, if it had to.
     pub cold_start_us: Option<u32>,
-    /// Set if the worker timed the run out: how long the handler had the payload. Zero means that the
-    /// sandbox was still initializing. The dispatcher uses it to decide whether an event has used an attempt.
-    pub timed_out_after_ms: Option<u32>,
+    /// Set if the worker timed the run out. The dispatcher uses it to decide whether an event has used an attempt.
+    pub timeout: Option<Timeout>,
     pub timing: WorkerTiming,
+}
+
+/// Where a run's time ran out. It travels as the handler's milliseconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "u32", into = "u32")]
+pub enum Timeout {
+    /// The sandbox was still initializing, so the handler never got the event.
+    InInit,
+    InHandler {
+        after_ms: u32,
+    },
+}
+
+impl From<u32> for Timeout {
+    fn from(after_ms: u32) -> Self {
+        if after_ms == 0 { Self::InInit } else { Self::InHandler { after_ms } }
+    }
+}
+
+impl From<Timeout> for u32 {
+    fn from(timeout: Timeout) -> Self {
+        match timeout {
+            Timeout::InInit => 0,
+            Timeout::InHandler { after_ms } => after_ms,
+        }
+    }
 }
 
 /// Where an invoke's time on its worker went.
@@ -96,7 +121,7 @@ impl Outcome {
             stream_type: None,
             log_tail: None,
             cold_start_us: None,
-            timed_out_after_ms: None,
+            timeout: None,
             timing: WorkerTiming::default(),
         }
     }
@@ -114,9 +139,10 @@ impl Outcome {
         Self::function_error("Sandbox.Timedout", &message)
     }
 
-    /// Records how long the handler had before this timeout: zero if it never got the payload.
+    /// Records how long the handler had before this timeout.
     pub fn after(self, handler_time: Duration) -> Self {
-        Self { timed_out_after_ms: Some(handler_time.as_micros().div_ceil(1000) as u32), ..self }
+        let after_ms = (handler_time.as_micros().div_ceil(1000) as u32).max(1);
+        Self { timeout: Some(Timeout::InHandler { after_ms }), ..self }
     }
 
     /// The run may or may not have started or finished.
@@ -206,7 +232,9 @@ pub enum InvokeError {
     #[error("all of the account's unreserved concurrency is in use; retry later or ask for more")]
     TenantAtLimit,
     /// 503.
-    #[error("no host has room for another sandbox; retry later, or ask the operator to add workers")]
+    #[error(
+        "no host has the room or the cores for another run; retry later, or ask the operator to add workers"
+    )]
     OutOfCapacity,
     /// 503.
     #[error("hosts that are silent, or were left in a move, may be using the rest of the limit; retry later")]

@@ -74,7 +74,8 @@ async fn measure(
         };
         let mut sandbox = started.map_err(|error| anyhow::anyhow!("{error:?}"))?;
         ready.push(sandbox.monitor().cpu_time());
-        let outcome = sandbox.invoke(invocation, linux::now() + Duration::from_secs(60)).await;
+        let outcome =
+            sandbox.invoke(invocation, linux::now() + Duration::from_secs(60)).await.outcome().unwrap();
         ensure!(outcome.ending == Ending::Success, "{outcome:?}");
         answered.push(sandbox.monitor().cpu_time());
         kept.push(sandbox);

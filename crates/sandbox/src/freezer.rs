@@ -20,6 +20,7 @@ use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
 use crate::Monitor;
+use crate::wait_meter::WaitMeter;
 
 /// A sandbox that never stops running is frozen on the second round that finds it idle.
 const ROUND: Duration = Duration::from_millis(400);
@@ -50,7 +51,10 @@ const QUIET_MEASURED_PER_ROUND: usize = 100;
 
 const THAW_PENDING: u64 = u64::MAX;
 
-pub struct Freezer(Sender<Request>);
+pub struct Freezer {
+    requests: Sender<Request>,
+    wait_meter: WaitMeter,
+}
 
 /// The queue holds at most one of each for a sandbox.
 enum Request {
@@ -90,20 +94,21 @@ pub fn cpu_share(memory_mb: u32) -> f64 {
 }
 
 impl Freezer {
-    pub fn start() -> Self {
+    pub fn start(wait_meter: WaitMeter) -> Self {
         let (sender, requests) = mpsc::channel();
         let thread = std::thread::Builder::new().name("warden".into());
         thread.spawn(move || make_rounds(&requests)).expect("a starting worker can make a thread");
-        Self(sender)
+        Self { requests: sender, wait_meter }
     }
 
     /// The sandbox's CPU cap follows its memory.
     pub fn admit(&self, cgroup: Arc<OwnedCgroup>, memory_mb: u32, is_template: bool) -> FreezerHandle {
         // It has now been shown to work.
         cgroup.set_reusable(true);
+        self.wait_meter.admit(&cgroup);
         let shared = Arc::new(Shared { cgroup, state: BUSY.into(), thawed_at_us: 0.into() });
         let cores = cpu_share(memory_mb).max(if is_template { MIN_TEMPLATE_CORES } else { 0.0 });
-        let freezer_handle = FreezerHandle { shared, freezer: self.0.clone() };
+        let freezer_handle = FreezerHandle { shared, freezer: self.requests.clone() };
         freezer_handle.ask(Request::Admit(Record {
             shared: Arc::downgrade(&freezer_handle.shared),
             used_when_idle: Duration::ZERO,

@@ -18,6 +18,7 @@
 mod account;
 mod class_archive;
 mod compile_cache;
+mod ending;
 mod freezer;
 mod kernel_memory;
 mod kill_order;
@@ -40,9 +41,12 @@ mod socket;
 mod template;
 mod tmp_space;
 mod tuning;
+mod wait_meter;
+mod waiver;
 mod worker_thread;
 
 pub use account::{Account, Accounts};
+pub use ending::{End, Evidence, RunResult, Stage, Verdict, judge};
 pub use init::{AccountKey, Greeting, Protection, enter_if_helper};
 pub use kill_order::KillOrder;
 pub use launch::Folders;
@@ -55,6 +59,6 @@ pub use network_grants::NetworkGrants;
 pub use optional_files::OptionalFiles;
 pub use response_stream::{OutputWaits, ResponseSink};
 pub use runtime::InstalledRuntime;
-pub use sandbox::{Deadlines, Sandbox, is_platforms_timeout};
+pub use sandbox::{Deadlines, Sandbox};
 pub use template::{Template, TemplateError};
 pub use worker_thread::{thread_share, thread_stalls};

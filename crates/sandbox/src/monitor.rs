@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use linux::cgroup::OwnedCgroup;
+use linux::cgroup::{OwnedCgroup, RunWaits};
 
 use crate::template::FamilyMember;
 
@@ -37,6 +37,11 @@ impl Monitor {
 
     pub fn cpu_time(&self) -> Duration {
         self.cgroup.cpu_time().unwrap_or_default()
+    }
+
+    /// For how much of the last `window` its init ran, and how long that waited meanwhile.
+    pub fn init_within_last(&self, window: Duration) -> (Duration, RunWaits) {
+        self.cgroup.run_times().within_last(window, linux::now())
     }
 
     /// Its processes and threads.

@@ -7,13 +7,10 @@ use std::time::Duration;
 
 use linux::cgroup::OwnedCgroup;
 
+use crate::ending::OomKill;
+
 /// Runs that follow each other more closely than this share a reading, which takes about 10 µs of the worker's loop.
 const MAX_READING_AGE: Duration = Duration::from_millis(5);
-
-pub(crate) enum OomKill {
-    AtOwnLimit,
-    ByMachine,
-}
 
 pub(crate) struct OomCounts {
     kills: u64,

@@ -1,5 +1,7 @@
 //! One initialized sandbox, as the worker sees it. Nothing that comes out of it is trusted.
 
+mod evidence;
+
 use std::cell::{Cell, RefMut};
 use std::future::poll_fn;
 use std::ops::Range;
@@ -14,31 +16,28 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use fairness::Stalls;
-use init::channel::{
-    self, CLOSED_CHANNEL_TIMEOUT, Envelope, Garbled, Kind, Reply, SAME_KILL_WITHIN, SHUTDOWN_TIMEOUT, Token,
-};
-use model::{
-    Ending, Invocation, LogContent, Outcome, RequestId, RunReport, RunStatus, Startup, Version, limits,
-};
+use init::channel::{self, CLOSED_CHANNEL_TIMEOUT, Envelope, Garbled, Kind, Reply, SHUTDOWN_TIMEOUT, Token};
+use model::{Ending, Invocation, LogContent, Outcome, RunReport, RunStatus, Startup, Version, limits};
 use tokio::net::UnixStream;
 use tokio::time::timeout;
 
 use crate::account::OpenAccount;
 use crate::class_archive::Archive;
 use crate::compile_cache::{CompileCaches, KeptCache};
+use crate::ending::{End, Evidence, MAX_HOLD_UP, RunResult, Stage, Verdict};
 use crate::freezer::FreezerHandle;
 use crate::kill_order::{KillOrder, KillOrderTable};
 use crate::machine::{Init, StartError};
 use crate::mailbox::{Mailbox, Mailboxes, Posted};
-use crate::oom::{self, OomCounts, OomKill};
+use crate::oom::OomCounts;
 use crate::output::Log;
 use crate::peak_memory::PeakMemory;
 use crate::socket::Socket;
 use crate::template::{Membership, Mode, Recorder, TemplateError};
+use crate::waiver::Waiver;
 use crate::worker_thread::thread_stalls;
 use crate::{LogWriter, Monitor, OutputWaits, ResponseSink};
 
-const NO_MORE_MEMORY: &str = "It failed while its worker had no more memory for this account";
 const LARGE_REPLY_BYTES: usize = 512 << 10;
 /// A result waits for its runtime to ask for another event only until this long before the deadline.
 const ANSWER_MARGIN: Duration = Duration::from_millis(100);
@@ -46,8 +45,6 @@ const ANSWER_MARGIN: Duration = Duration::from_millis(100);
 const MAX_REASON_BYTES: usize = 1000;
 /// An ordinary sandbox is gone well within this, and then the kernel's cgroup lock need not be taken.
 const USUAL_DEATH: Duration = Duration::from_millis(6);
-/// A timeout is the function's unless the platform held it up for longer than this, and for over a hundredth of its time.
-const MAX_HOLD_UP: Duration = Duration::from_millis(200);
 /// A worker that has been stopped needs a turn of its loop to notice what has arrived meanwhile.
 const LAST_LOOK: Duration = Duration::from_millis(2);
 
@@ -74,6 +71,7 @@ pub struct Sandbox {
     log: Log,
     freezer_handle: FreezerHandle,
     account: OpenAccount,
+    waiver: Option<Waiver>,
     /// Held so that the version's next sandbox finds it.
     compile_cache: Option<KeptCache>,
     pub(crate) class_archive: Option<Arc<Archive>>,
@@ -98,11 +96,6 @@ pub struct Deadlines {
     pub held_up: Duration,
 }
 
-/// Whether it is the platform's fault that a run which was `allowed` so long has run out of time.
-pub fn is_platforms_timeout(held_up: Duration, allowed: Duration) -> bool {
-    held_up > MAX_HOLD_UP.max(allowed / 100)
-}
-
 impl From<Duration> for Deadlines {
     fn from(end: Duration) -> Self {
         Self { start_by: end, deliver_by: end, end, held_up: Duration::ZERO }
@@ -111,11 +104,10 @@ impl From<Duration> for Deadlines {
 
 /// Why there was no proper reply.
 pub(crate) enum Failure {
-    TimedOut,
-    /// Its time is up, but some of that was the platform's.
-    HeldUp,
-    /// The same, for time that went before the run began.
-    BeganLate,
+    OutOfTime {
+        /// How long it may have waited for its worker.
+        held_up: Duration,
+    },
     /// The worker was stopped past the start-by time with only part of the event sent, so it did not send the rest.
     Withdrawn,
     Exited(Option<ExitStatus>),
@@ -125,13 +117,13 @@ pub(crate) enum Failure {
 }
 
 impl Sandbox {
-    /// Runs the handler. If it was too late for that, the outcome is a timeout [after](Outcome::after) no time at all.
+    /// Runs the handler, unless it is too late for that.
     /// Unless the sandbox [is usable](Self::is_usable) afterwards, its code may run until it is destroyed.
     pub fn invoke(
         &mut self,
         invocation: &Invocation,
         deadlines: impl Into<Deadlines>,
-    ) -> impl Future<Output = Outcome> {
+    ) -> impl Future<Output = RunResult> {
         self.run(invocation, deadlines.into(), OutputWaits::default, async |this, token| {
             this.read_collected(token).await
         })
@@ -144,7 +136,7 @@ impl Sandbox {
         invocation: &Invocation,
         deadlines: Deadlines,
         sink: &impl ResponseSink,
-    ) -> Outcome {
+    ) -> RunResult {
         let read = async |this: &mut Self, token| this.read_stream(token, sink).await;
         self.run(invocation, deadlines, || sink.waits(), read).await
     }
@@ -155,20 +147,20 @@ impl Sandbox {
         Deadlines { start_by, deliver_by, end, held_up }: Deadlines,
         output_waits: impl FnOnce() -> OutputWaits,
         read_reply: impl AsyncFnOnce(&mut Self, Token) -> Result<(Kind, Bytes), Failure>,
-    ) -> Outcome {
+    ) -> RunResult {
         let id = invocation.request_id;
         if !self.in_step {
-            return Outcome::unknown("The sandbox had already failed");
+            return RunResult::NeverBegan;
         }
         let began = linux::now();
         // An event's deadline leaves room for its start, and its handler gets only the timeout.
         let end = end.min(began + Duration::from_secs(self.timeout_s.into()));
         let Some(allowed) = end.checked_sub(began).filter(|time| time.as_micros() > 0) else {
-            return Outcome::timed_out(id, self.timeout_s).after(Duration::ZERO);
+            return RunResult::NeverBegan;
         };
         self.in_step = false;
         self.freezer_handle.wake();
-        let _running = self.freezer_handle.cgroup().count_run();
+        let _running = self.freezer_handle.cgroup().count_run(began, allowed);
         let _first_invoke = self.recorder.take().map(|recorder| recorder.first_invoke_began());
         self.log.writer().begin_run(id, invocation.wants_log_tail);
 
@@ -184,55 +176,37 @@ impl Sandbox {
             Some(_) => Vec::new(),
             None => Envelope::wrap(&head, &invocation.payload, Some(times), secret),
         };
-        let is_excused = posted == Some(Posted::PerhapsLate) || is_platforms_timeout(held_up, allowed);
+        // The runtime silently drops an event that it finds too late.
+        let late_by = if posted == Some(Posted::PerhapsLate) { Duration::MAX } else { held_up };
         let read = async |this: &mut Self| read_reply(this, token).await;
         let (message, time) = ([&head[..], &invocation.payload], began..end);
-        let mut outcome = match self.exchange(message, start_by, time, output_waits, read).await {
-            Err(Failure::TimedOut) if is_excused => self.explain(Failure::BeganLate, Some(id)).await,
+        let reply = match self.exchange(message, start_by, time, output_waits, read).await {
             Err(Failure::Withdrawn) => {
                 self.log.writer().cancel_run();
                 self.init.kill();
-                return Outcome::timed_out(id, self.timeout_s).after(Duration::ZERO);
-            }
-            Ok((Kind::Result, body)) => Outcome::success(body),
-            Ok((Kind::EarlyResult, body)) => {
-                let _charge = self.freezer_handle.cgroup().charge(body.len() as u64);
-                Box::pin(self.await_ready(token, end.saturating_sub(ANSWER_MARGIN))).await;
-                Outcome::success(body)
+                return RunResult::NeverBegan;
             }
             Ok((Kind::Late, body)) if body == secret.as_bytes() => {
                 self.log.writer().cancel_run();
                 self.freezer_handle.rest();
-                return Outcome::timed_out(id, self.timeout_s).after(Duration::ZERO);
+                return RunResult::NeverBegan;
             }
-            // The kernel may have taken only a child, for which the handler then failed, or waited in vain.
-            Ok((Kind::Error | Kind::Fatal, _)) | Err(Failure::TimedOut)
-                if matches!(
-                    self.oom_counts.kill_in_this_run(self.freezer_handle.cgroup()),
-                    Some(OomKill::ByMachine)
-                ) =>
-            {
-                self.in_step = false;
-                Outcome::unknown("One of its processes was killed, because its machine ran out of memory")
+            Ok((Kind::Result, body)) => Ok(End::Returned(body)),
+            Ok((Kind::EarlyResult, body)) => {
+                let _charge = self.freezer_handle.cgroup().charge(body.len() as u64);
+                Box::pin(self.await_ready(token, end.saturating_sub(ANSWER_MARGIN))).await;
+                Ok(End::Returned(body))
             }
-            reply if self.failed_for_want_of_memory(&reply, began) => {
-                self.in_step = false;
-                Outcome::unknown(NO_MORE_MEMORY)
-            }
-            Ok((Kind::Error | Kind::Fatal, body)) => reported_error(body),
-            Ok(_) => self.explain(Failure::Garbled(Garbled::OutOfTurn), Some(id)).await,
-            Err(Failure::TimedOut) if !self.was_killed_by_platform() => {
-                Outcome::timed_out(id, self.timeout_s).after(allowed)
-            }
-            Err(Failure::Exited(Some(status))) if Box::pin(self.was_killed_with_init(status, end)).await => {
-                self.explain(Failure::Exited(None), Some(id)).await
-            }
-            Err(failure) => self.explain(failure, Some(id)).await,
+            Ok((Kind::Error | Kind::Fatal, body)) => Ok(End::Threw(body)),
+            Ok(_) => Err(Failure::Garbled(Garbled::OutOfTurn)),
+            Err(failure) => Err(failure),
         };
-        outcome.stream_type = self.stream_type.take();
-        if outcome.ending == Ending::PlatformError && self.has_outgrown_worker(began) {
-            outcome = Outcome::outgrew_worker();
-        }
+        let seen = Evidence { late_by, ..self.first_evidence(Stage::Handler(id), reply) };
+        let mut verdict = match seen.end {
+            End::Returned(_) => crate::judge(seen),
+            _ => Box::pin(self.investigate(seen)).await,
+        };
+        verdict.outcome.stream_type = self.stream_type.take();
         if self.in_step {
             self.freezer_handle.rest();
             self.mailbox.iter_mut().for_each(Mailbox::end_run);
@@ -240,8 +214,8 @@ impl Sandbox {
             self.init.kill();
         }
         self.log.catch_up(end).await;
-        outcome.log_tail = self.report(&outcome, began, invocation.wants_log_tail);
-        outcome
+        verdict.outcome.log_tail = self.report(&verdict.outcome, began, invocation.wants_log_tail);
+        RunResult::Ended(verdict)
     }
 
     /// The result stands whatever happens now, but the sandbox is used again only if its runtime asks for an event by `end`.
@@ -310,11 +284,7 @@ impl Sandbox {
         };
         let held_up =
             stalled.max(self.freezer_handle.time_frozen_since(time.start)).max(waits.for_platform());
-        Err(if held_up > MAX_HOLD_UP.max((time.end - time.start) / 100) {
-            Failure::HeldUp
-        } else {
-            Failure::TimedOut
-        })
+        Err(Failure::OutOfTime { held_up })
     }
 
     /// Whether the machine has kept running, and the sandbox has needed the worker for nothing but its output. A stall in which
@@ -421,6 +391,7 @@ impl Sandbox {
             log: Log::follow(output, log, version.tenant)?,
             freezer_handle,
             account,
+            waiver: None,
             compile_cache: None,
             class_archive: None,
             in_step: false,
@@ -429,6 +400,11 @@ impl Sandbox {
             timeout_s: version.timeout_s,
             memory_mb: version.memory_mb,
         })
+    }
+
+    pub(crate) fn with_waiver(mut self, waiver: Waiver) -> Self {
+        self.waiver = Some(waiver);
+        self
     }
 
     pub(crate) fn set_membership(&mut self, membership: Membership, mode: Mode) {
@@ -503,7 +479,7 @@ impl Sandbox {
     async fn read_first_reply(&mut self, cache: Option<Bytes>) -> Result<(Kind, Bytes), Failure> {
         let began = linux::now();
         let end = began + limits::init_timeout(self.timeout_s);
-        let _running = self.freezer_handle.cgroup().count_run();
+        let _running = self.freezer_handle.cgroup().count_run(began, end - began);
         let wrap =
             |bytes: &Bytes| Envelope::wrap(&(bytes.len() as u32).to_le_bytes(), bytes, None, Token::NONE);
         let head = cache.as_ref().map(wrap).unwrap_or_default();
@@ -523,7 +499,7 @@ impl Sandbox {
         began: Duration,
     ) -> Result<(), Outcome> {
         let duration_us = (linux::now() - began).as_micros() as u32;
-        let mut outcome = match reply {
+        let reply = match reply {
             Ok((kind @ (Kind::Ready | Kind::ReadyWithExtensions), _)) if self.in_step => {
                 self.has_extensions = kind == Kind::ReadyWithExtensions;
                 // Init must see each event and reply, to tell the extensions.
@@ -532,14 +508,13 @@ impl Sandbox {
                 self.startup = Some(Startup::Init { duration_us });
                 return Ok(());
             }
-            reply if self.failed_for_want_of_memory(&reply, began) => match self.has_outgrown_worker(began) {
-                true => Outcome::outgrew_worker(),
-                false => Outcome::unknown(NO_MORE_MEMORY),
-            },
-            Ok((Kind::Fatal, body)) => reported_error(body),
-            Ok(_) => self.explain(Failure::Garbled(Garbled::OutOfTurn), None).await,
-            Err(failure) => self.explain(failure, None).await,
+            Ok((Kind::Fatal, body)) => Ok(End::Threw(body)),
+            Ok(_) => Err(Failure::Garbled(Garbled::OutOfTurn)),
+            Err(failure) => Err(failure),
         };
+        let seen = self.first_evidence(Stage::Init, reply);
+        let Verdict { mut outcome, billed, .. } = Box::pin(self.investigate(seen)).await;
+        outcome.timing.start_us = billed.as_micros() as u32;
         let status = self.log_ending(&outcome);
         self.log.writer().write(LogContent::InitFailure { duration_us, status });
         outcome.log_tail = self.log.writer().take_tail();
@@ -611,125 +586,6 @@ impl Sandbox {
         }
     }
 
-    /// Lambda's error for a failure, of an invoke or else of init.
-    async fn explain(&mut self, failure: Failure, request: Option<RequestId>) -> Outcome {
-        self.in_step = false;
-        if self.was_killed_by_platform() {
-            return Outcome::unknown("The sandbox was killed");
-        }
-        let oom_kill = self.oom_counts.kill_in_this_run(self.freezer_handle.cgroup());
-        let (error_type, message) = match (failure, request) {
-            _ if self.freezer_handle.cgroup().killed_for_kernel_memory.load(Ordering::SeqCst) => (
-                "Runtime.OutOfMemory",
-                format!(
-                    "The function's sockets or file locks held too much memory (the limit is {} MB)",
-                    self.memory_mb
-                ),
-            ),
-            _ if self.freezer_handle.cgroup().killed_for_own_memory.load(Ordering::SeqCst) => (
-                "Runtime.OutOfMemory",
-                format!(
-                    "{} (the limit is {} MB)",
-                    exit_message(Some(ExitStatus::from_raw(libc::SIGKILL))),
-                    self.memory_mb
-                ),
-            ),
-            (Failure::HeldUp | Failure::Withdrawn, _) => {
-                return Outcome::unknown("Its time ran out while its worker was held up");
-            }
-            (Failure::BeganLate, _) => {
-                return Outcome::unknown("Its time ran out after its start was held up by the platform");
-            }
-            (Failure::TimedOut, _) => {
-                let seconds = limits::init_timeout(self.timeout_s).as_secs();
-                ("Sandbox.Timedout", format!("Init timed out after {seconds}.00 seconds"))
-            }
-            (Failure::Garbled(Garbled::TooLarge(limit)), _) => return channel::response_too_large(limit),
-            (Failure::Garbled(garbled), _) => ("Runtime.InvalidResponse", garbled.to_string()),
-            (Failure::ChannelClosed, _) => {
-                ("Runtime.InvalidResponse", "The function shut down the runtime's file descriptor 3".into())
-            }
-            (Failure::Exited(status), _) if matches!(oom_kill, Some(OomKill::AtOwnLimit)) => (
-                "Runtime.OutOfMemory",
-                format!("{} (the limit is {} MB)", exit_message(status), self.memory_mb),
-            ),
-            (Failure::Exited(_), _) if oom_kill.is_some() => {
-                return Outcome::unknown("The sandbox was killed, because its machine ran out of memory");
-            }
-            (Failure::Exited(None), Some(_))
-                if self.was_killed_from_outside(CLOSED_CHANNEL_TIMEOUT).await =>
-            {
-                return Outcome::unknown("The sandbox was killed");
-            }
-            (Failure::Exited(status), _) => ("Runtime.ExitError", exit_message(status)),
-        };
-        let prefix = request.map(|id| format!("RequestId: {id} Error: ")).unwrap_or_default();
-        Outcome::function_error(error_type, &(prefix + &message))
-    }
-
-    fn failed_for_want_of_memory(&self, reply: &Result<(Kind, Bytes), Failure>, since: Duration) -> bool {
-        let may_have = match reply {
-            Err(Failure::TimedOut) => true,
-            Ok((Kind::Error | Kind::Fatal, _)) | Err(Failure::Exited(_)) => {
-                self.freezer_handle.cgroup().grant_can_refuse()
-            }
-            _ => false,
-        };
-        may_have && self.was_refused_memory(since)
-    }
-
-    /// Whether its tenant has been at its grant, and the sandbox has not been killed.
-    fn was_refused_memory(&self, since: Duration) -> bool {
-        let cgroup = self.freezer_handle.cgroup();
-        cgroup.tenant().has_lacked_memory_since(since)
-            && self.oom_counts.kill_in_this_run(cgroup).is_none()
-            && !cgroup.killed_for_own_memory.load(Ordering::SeqCst)
-            && !cgroup.killed_for_kernel_memory.load(Ordering::SeqCst)
-            && !self.was_killed_by_platform()
-    }
-
-    /// Whether it ended for want of memory that its worker does not have.
-    fn has_outgrown_worker(&mut self, began: Duration) -> bool {
-        let cgroup = self.freezer_handle.cgroup();
-        let was_killed = cgroup.killed_by_platform.load(Ordering::SeqCst)
-            || matches!(self.oom_counts.kill_in_this_run(cgroup), Some(OomKill::ByMachine))
-            || self.was_refused_memory(began);
-        was_killed && {
-            // Version 2 can't reset the high-water mark, which would hide the next sandbox's.
-            cgroup.set_reusable(false);
-            let limit = (u64::from(self.memory_mb) << 20) + cgroup.room_for_tmp();
-            oom::has_outgrown_worker(cgroup, limit, self.peak_memory.read_with_tmp(cgroup))
-        }
-    }
-
-    /// A tenant can make its sandbox's end look like anything, so only the platform's own records count as evidence.
-    fn was_killed_by_platform(&self) -> bool {
-        let mut cgroups = self.freezer_handle.cgroup().within_tenant();
-        self.init.keeper.has_died()
-            || self.kill_order.upgrade().is_some_and(|order| order.is_carried_out())
-            || cgroups.any(|cgroup| cgroup.killed_by_platform.load(Ordering::SeqCst))
-    }
-
-    /// Nothing inside a pid namespace can kill its init. A clone's can be killed by its template, though, unless that
-    /// is [confined](Mode::confines_signals). A tenant that breaks out of one without `SnapStart` only has its own events tried again.
-    async fn was_killed_from_outside(&self, within: Duration) -> bool {
-        let was_killed = async {
-            match self.init.was_killed().await {
-                Ok(was_killed) => was_killed,
-                Err(_) => self.log.was_cut_off().await,
-            }
-        };
-        !self.template_can_kill_init && timeout(within, was_killed).await == Ok(true)
-    }
-
-    /// A kill of the whole cgroup may reach the runtime first, and init reports that. Init also ends as if killed when the
-    /// tenant can't have sent the signal. The report could be forged, so the wait for init's own end stays within the run's time.
-    async fn was_killed_with_init(&self, status: ExitStatus, end: Duration) -> bool {
-        status.signal().is_some_and(|signal| channel::KILLING_SIGNALS.contains(&signal))
-            && self.oom_counts.kill_in_this_run(self.freezer_handle.cgroup()).is_none()
-            && self.was_killed_from_outside(SAME_KILL_WITHIN.min(end.saturating_sub(linux::now()))).await
-    }
-
     /// Logs the end of a run, and returns its tail if it asked for one.
     fn report(&mut self, outcome: &Outcome, began: Duration, wants_tail: bool) -> Option<Bytes> {
         let now = linux::now();
@@ -763,20 +619,4 @@ impl Sandbox {
 /// Makes text that tenant code wrote fit to be part of one line of a message.
 pub(crate) fn tenant_phrase(text: &[u8]) -> String {
     String::from_utf8_lossy(&text[..text.len().min(MAX_REASON_BYTES)]).replace(char::is_control, " ")
-}
-
-fn reported_error(payload: Bytes) -> Outcome {
-    Outcome { ending: Ending::FunctionError, ..Outcome::success(payload) }
-}
-
-fn exit_message(status: Option<ExitStatus>) -> String {
-    let reason = match status.map(|status| (status.code(), status.signal())) {
-        Some((Some(0), _)) => return "Runtime exited without providing a reason".into(),
-        Some((Some(code), _)) => format!("exit status {code}"),
-        Some((_, Some(libc::SIGABRT))) => "signal: aborted".into(),
-        Some((_, Some(libc::SIGSEGV))) => "signal: segmentation fault".into(),
-        Some((_, Some(signal))) if signal != libc::SIGKILL => format!("signal: {signal}"),
-        _ => "signal: killed".into(),
-    };
-    format!("Runtime exited with error: {reason}")
 }

@@ -105,11 +105,12 @@ pub enum StopReason {
 /// Why an invoke that held a seat never reached its handler.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Failure {
-    /// The function's init failed with this error, so another host would do no better.
+    /// The function's init failed with this error.
     Init(Outcome),
     /// The function's init was still running at the invoke's deadline.
     InitTooSlow {
         timeout_s: u32,
+        start: SandboxId,
     },
     Refused(Refusal),
 }

@@ -81,7 +81,8 @@ impl Waiter {
         // Waiters are looked at only once in each heartbeat.
         let left = (self.deadline - now).saturating_sub(HEARTBEAT);
         if start.is_some_and(|start| start.is_in_init) {
-            return left.is_zero().then_some(Failure::InitTooSlow { timeout_s: pool.version.timeout_s });
+            let (timeout_s, start) = (pool.version.timeout_s, pool.starting[position]);
+            return left.is_zero().then_some(Failure::InitTooSlow { timeout_s, start });
         }
         let is_last_chance = left <= REFUSAL_MARGIN.min(budget / 4);
         // A wait for the code says nothing about the queue.

@@ -30,6 +30,8 @@ thread_local! {
 /// A run that has just ended.
 pub struct Run {
     pub duration: Duration,
+    /// The part of that time which the platform did not withhold.
+    pub billed: Duration,
     pub is_error: bool,
     pub is_cold: bool,
 }
@@ -100,7 +102,7 @@ impl Recorder {
         counts.invocations += 1;
         counts.errors += u64::from(run.is_error);
         counts.cold_starts += u64::from(run.is_cold);
-        counts.megabyte_ms += u64::from(version.memory_mb) * u64::from(us.div_ceil(1000));
+        counts.megabyte_ms += u64::from(version.memory_mb) * run.billed.as_micros().div_ceil(1000) as u64;
         counts.durations.record(us);
 
         // A run that begins in the millisecond in which another ends must not share a sample with it.

@@ -115,8 +115,12 @@ impl Worker {
             memory_mb: 512,
             ..Version::default()
         };
-        let run =
-            Run { duration: Duration::from_millis(time.end - time.start), is_error: false, is_cold: false };
+        let run = Run {
+            duration: Duration::from_millis(time.end - time.start),
+            billed: Duration::from_millis(time.end - time.start),
+            is_error: false,
+            is_cold: false,
+        };
         self.0.run(&version, Some(&"live".into()), run, START * 1000 + time.end);
         self
     }

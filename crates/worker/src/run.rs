@@ -5,15 +5,16 @@ use std::time::Duration;
 
 use lease::tuning::{ORDINARY_CODE_WAIT, ORDINARY_DELAY, PERMIT_REQUEST_TIMEOUT, REFUSAL_MARGIN};
 use lease::{HeldPermit, Time};
-use model::{Ending, Outcome, WorkerTiming};
+use linux::cgroup::RunWaits;
+use model::{Ending, Outcome, Version, WorkerTiming};
 use protocol::{Lease, Refusal, Reply, Run};
-use sandbox::{Deadlines, is_platforms_timeout};
+use sandbox::{Deadlines, Evidence, RunResult, Stage, Verdict, judge};
 use scheduler::{Failure, RunEnd, SandboxId, Seat, Wait};
 use tokio::sync::oneshot;
 use tokio::task::spawn_local;
 use tokio::time::timeout;
 
-use crate::backend::{Backend, Sandbox};
+use crate::backend::{Backend, Monitor, Sandbox};
 use crate::effects::{Assignment, Body, State};
 use crate::following_payloads::FollowingPayload;
 use crate::outlet::Outlet;
@@ -27,6 +28,7 @@ enum Entrance {
 }
 
 /// An invoke's, at the scheduler.
+#[derive(Clone, Copy)]
 struct Arrival {
     at: Time,
     /// How long it had spent in its run queue.
@@ -66,35 +68,16 @@ impl<B: Backend> Worker<B> {
                     (worker.admit(&run, now()), queued)
                 }
             };
+            let arrival = Arrival { at: arrived + queued, queued, stalled_before };
             let result = match admitted {
                 Ok(admission) => {
-                    worker
-                        .run(
-                            admission,
-                            &mut run,
-                            payload,
-                            outlet.as_deref(),
-                            &permits,
-                            Arrival { at: arrived + queued, queued, stalled_before },
-                        )
-                        .await
+                    worker.run(admission, &mut run, payload, outlet.as_deref(), &permits, arrival).await
                 }
                 Err(refusal) => Err(Failure::Refused(refusal)),
             };
-            let after_waiting = |outcome| worker.fail_in_init(&run, outcome, now() - arrived);
-            let outcome = match result.map_err(|failure| {
-                excuse_init(
-                    failure,
-                    &run,
-                    worker.stalls.total(now().into()).saturating_sub(stalled_before + ORDINARY_CODE_WAIT),
-                )
-            }) {
+            let outcome = match result.or_else(|failure| worker.end_without_handler(failure, &run, arrival)) {
                 Ok(outcome) => outcome,
-                Err(Failure::Init(outcome)) => after_waiting(outcome.of_init_for(&run.invocation)),
-                Err(Failure::InitTooSlow { timeout_s }) => after_waiting(
-                    Outcome::timed_out(run.invocation.request_id, timeout_s).after(Duration::ZERO),
-                ),
-                Err(Failure::Refused(refusal)) => {
+                Err(refusal) => {
                     metrics::counter!("lanternfish_leases_refused_total", "reason" => format!("{refusal:?}"))
                         .increment(1);
                     return Reply::Refused(run.ticket, refusal);
@@ -112,15 +95,53 @@ impl<B: Backend> Worker<B> {
         })
     }
 
-    /// No sandbox saw this invoke, so none has logged it.
-    fn fail_in_init(&self, run: &Run, outcome: Outcome, waited: Duration) -> Outcome {
-        let state = self.state.borrow();
+    /// Answers an invoke that no sandbox has seen, and so none has logged.
+    fn end_without_handler(&self, failure: Failure, run: &Run, arrival: Arrival) -> Result<Outcome, Refusal> {
+        let (verdict, refusal) = match failure {
+            Failure::Refused(refusal) => return Err(refusal),
+            Failure::Init(mut outcome) => {
+                let billed = Duration::from_micros(std::mem::take(&mut outcome.timing).start_us.into());
+                let billed = billed.min(now() - arrival.at);
+                (
+                    Verdict { outcome: outcome.of_init_for(&run.invocation), took: billed, billed },
+                    Refusal::NoRoom,
+                )
+            }
+            Failure::InitTooSlow { timeout_s, start } => {
+                (judge(self.evidence_of_slow_init(start, timeout_s, run, arrival)), Refusal::Expired)
+            }
+        };
+        let RunResult::Ended(verdict) = RunResult::after_init(verdict) else { return Err(refusal) };
+        let (state, waited) = (self.state.borrow(), arrival.queued + (now() - arrival.at));
         if let Some(version) = run.start.as_ref().or_else(|| state.scheduler.version(run.lease.version)) {
-            self.backend.log_failure_in_init(version, run.invocation.request_id, &outcome, waited);
-            let failed = usage::Run { duration: waited, is_error: true, is_cold: true };
-            usage::count_run(version, run.invocation.qualifier.as_ref(), failed);
+            self.backend.log_failure_in_init(version, run.invocation.request_id, &verdict.outcome, waited);
+            count(version, run, &verdict, true);
         }
-        Outcome { cold_start_us: Some(micros(waited)), ..outcome }
+        Ok(Outcome { cold_start_us: Some(micros(waited)), ..verdict.outcome })
+    }
+
+    fn evidence_of_slow_init(
+        &self,
+        start: SandboxId,
+        timeout_s: u32,
+        run: &Run,
+        arrival: Arrival,
+    ) -> Evidence {
+        let (timeout, waited) = (Duration::from_secs(timeout_s.into()), now() - arrival.at);
+        let monitor = self.state.borrow().entries.get(&start).and_then(|entry| entry.monitor.clone());
+        let (took, waits) = monitor.map(|monitor| monitor.init_within_last(waited)).unwrap_or_default();
+        let stalled =
+            self.stalls.total(now().into()).saturating_sub(arrival.stalled_before + ordinary_start(timeout));
+        Evidence {
+            stage: Stage::AwaitingInit(run.invocation.request_id),
+            timeout_s,
+            allowed: run.budget,
+            took,
+            waits,
+            late_by: delay_on_its_way(run, timeout)
+                + stalled.max(delay_in_start(waited, (took, waits), timeout)),
+            ..Evidence::default()
+        }
     }
 
     /// When this returns, the seat is free, and the code has answered, is dead, or was never given the payload.
@@ -167,7 +188,7 @@ impl<B: Backend> Worker<B> {
             }
         }
         let mut is_counted = false;
-        let (watch, began, outcome) = loop {
+        let (watch, began, result) = loop {
             // The order matters. Were we stopped between reading the clock and handing over the payload, only a
             // guard that was already set would end the run in time.
             let watch = self.watch(&run.lease, id, &mut sandbox);
@@ -191,10 +212,11 @@ impl<B: Backend> Worker<B> {
                 self.runs.increment(1);
             }
             let timeout = self.timeout_of(run);
-            let for_code =
-                wait.map_or(Duration::ZERO, |it: Wait| it.for_code.saturating_sub(ORDINARY_CODE_WAIT));
+            let in_start = wait.map_or(Duration::ZERO, |wait: Wait| {
+                delay_in_start(ready - arrived, sandbox.monitor().init_within_last(wait.for_start), timeout)
+            });
             let stalled = self.stalls.total(began.into()).saturating_sub(stalled_before + ORDINARY_DELAY);
-            let delay = delay_on_its_way(run, timeout) + stalled.max(for_code + (began - ready));
+            let delay = delay_on_its_way(run, timeout) + stalled.max(in_start + (began - ready));
             // A synchronous caller gives up at the start-by time. A queued event's, whose budget alone is longer than the timeout,
             // waits for a whole run after it. Cutting that payload off would leave the runtime waiting until it timed out.
             let deliver_by = if run.budget + queued > timeout { run.lease.end } else { run.start_by };
@@ -204,20 +226,26 @@ impl<B: Backend> Worker<B> {
                 end: deadline.into(),
                 held_up: delay.min(timeout.saturating_sub(deadline - began)),
             };
-            let outcome = match outlet {
+            let result = match outlet {
                 None => sandbox.invoke(&run.invocation, deadlines).await,
                 // Boxed, so as not to enlarge the future of every other run.
                 Some(outlet) => Box::pin(sandbox.invoke_streaming(&run.invocation, deadlines, outlet)).await,
             };
             // An event that reached the sandbox too late for its permit has been dropped there, and is passed on again.
-            if outcome.timed_out_after_ms != Some(0)
+            if matches!(result, RunResult::Ended(_))
                 || permit.start_by(now()).is_some()
                 || !sandbox.is_usable()
             {
-                break (watch, began, outcome);
+                break (watch, began, result);
             }
         };
-        self.count(run, &outcome, now() - began, wait.is_some());
+        // This must come before the seat is freed, or the next run could seem to overlap this one.
+        if let RunResult::Ended(verdict) = &result
+            && let Some(version) = self.state.borrow().scheduler.version(run.lease.version)
+        {
+            count(version, run, verdict, wait.is_some());
+        }
+        let outcome = result.outcome();
         let (worker, lease) = (self.clone(), run.lease);
         let finish = move |sandbox, end| {
             drop(watch);
@@ -228,7 +256,8 @@ impl<B: Backend> Worker<B> {
         let ended = if sandbox.is_usable() {
             finish(sandbox, RunEnd::Reusable)
         } else {
-            let end = if outcome.timed_out_after_ms.is_some() { RunEnd::TimedOut } else { RunEnd::Broken };
+            let is_out_of_time = outcome.as_ref().is_none_or(|outcome| outcome.timeout.is_some());
+            let end = if is_out_of_time { RunEnd::TimedOut } else { RunEnd::Broken };
             let halted = spawn_local(async move {
                 sandbox.halt().await;
                 finish(sandbox, end)
@@ -241,9 +270,7 @@ impl<B: Backend> Worker<B> {
             }
             now()
         };
-        if outcome.timed_out_after_ms == Some(0) {
-            return Err(Failure::Refused(Refusal::Expired));
-        }
+        let outcome = outcome.ok_or(Failure::Refused(Refusal::Expired))?;
 
         let Wait { for_code, in_queue, for_start } = wait.unwrap_or_default();
         let timing = WorkerTiming {
@@ -266,16 +293,6 @@ impl<B: Backend> Worker<B> {
     fn timeout_of(&self, run: &Run) -> Duration {
         let state = self.state.borrow();
         state.scheduler.version(run.lease.version).expect("a version that has a sandbox has a pool").timeout()
-    }
-
-    /// Must come before the seat is freed, or the next run could seem to overlap this one.
-    fn count(&self, run: &Run, outcome: &Outcome, duration: Duration, is_cold: bool) {
-        if outcome.timed_out_after_ms != Some(0)
-            && let Some(version) = self.state.borrow().scheduler.version(run.lease.version)
-        {
-            let ran = usage::Run { duration, is_error: outcome.ending != Ending::Success, is_cold };
-            usage::count_run(version, run.invocation.qualifier.as_ref(), ran);
-        }
     }
 
     /// Returns the time.
@@ -312,16 +329,19 @@ fn delay_on_its_way(run: &Run, timeout: Duration) -> Duration {
     timeout.saturating_sub(run.budget + ORDINARY_DELAY)
 }
 
-/// An init is not called too slow if its invoke came late, or this thread `stalled` for long. No handler has run, so that is safe to retry.
-fn excuse_init(failure: Failure, run: &Run, stalled: Duration) -> Failure {
-    let Failure::InitTooSlow { timeout_s } = failure else { return failure };
-    match is_platforms_timeout(
-        delay_on_its_way(run, Duration::from_secs(timeout_s.into())) + stalled,
-        run.budget,
-    ) {
-        true => Failure::Refused(Refusal::Expired),
-        false => failure,
-    }
+/// The same for a cold start. All that an invoke has `waited` is the platform's, but for the time in which the init really ran.
+fn delay_in_start(waited: Duration, (in_init, waits): (Duration, RunWaits), timeout: Duration) -> Duration {
+    (waited + waits.total()).saturating_sub(in_init + ordinary_start(timeout))
+}
+
+fn ordinary_start(timeout: Duration) -> Duration {
+    ORDINARY_CODE_WAIT.min(timeout / 2)
+}
+
+fn count(version: &Version, run: &Run, verdict: &Verdict, is_cold: bool) {
+    let is_error = verdict.outcome.ending != Ending::Success;
+    let ran = usage::Run { duration: verdict.took, billed: verdict.billed, is_error, is_cold };
+    usage::count_run(version, run.invocation.qualifier.as_ref(), ran);
 }
 
 fn micros(span: Duration) -> u32 {

@@ -114,14 +114,17 @@ impl Readings for Fake {
 impl Sandbox for FakeSandbox {
     type Monitor = Self;
 
-    async fn invoke(&mut self, invocation: &Invocation, deadlines: sandbox::Deadlines) -> Outcome {
+    async fn invoke(&mut self, invocation: &Invocation, deadlines: sandbox::Deadlines) -> sandbox::RunResult {
         let takes = Duration::from_millis(str::from_utf8(&invocation.payload).unwrap().parse().unwrap());
         let allowed = Time::from(deadlines.end) - now();
         self.has_timed_out = timeout(allowed, sleep(takes)).await.is_err();
         if self.has_timed_out {
-            return Outcome::timed_out(invocation.request_id, 1).after(allowed);
+            return sandbox::RunResult::billed_in_full(
+                Outcome::timed_out(invocation.request_id, 1).after(allowed),
+                allowed,
+            );
         }
-        Outcome::success(self.number.to_string().into())
+        sandbox::RunResult::billed_in_full(Outcome::success(self.number.to_string().into()), takes)
     }
 
     fn is_usable(&mut self) -> bool {
@@ -271,9 +274,8 @@ async fn until(condition: impl Fn() -> bool) {
     }
 }
 
-/// How long the handler had, if the run timed out.
-fn timed_out_after_ms(reply: &Reply) -> Option<u32> {
-    if let Reply::Done(_, outcome) = reply { outcome.timed_out_after_ms } else { None }
+fn timeout_in(reply: &Reply) -> Option<Timeout> {
+    if let Reply::Done(_, outcome) = reply { outcome.timeout } else { None }
 }
 
 #[tokio::test(flavor = "local")]
@@ -293,7 +295,7 @@ async fn a_run_is_killed_at_its_deadline_and_its_sandbox_replaced() {
         let first = rig.invoke(0, 1).await;
         rig.heard.borrow_mut().clear();
         let reply = rig.begin(rig.lease(0, 1, AMPLE * 2, BRIEF * 5)).await;
-        assert!(timed_out_after_ms(&reply) > Some(0), "{reply:?}");
+        assert!(matches!(timeout_in(&reply), Some(Timeout::InHandler { .. })), "{reply:?}");
 
         // A timeout is answered before its seat is free.
         until(|| rig.heard.borrow().iter().any(|it| matches!(it.news, HostEvent::Free { .. }))).await;
@@ -365,7 +367,10 @@ async fn an_init_that_outlasts_its_invoke_serves_the_next() {
     with_admitted_worker(async |rig| {
         let slow_init = rig.worker.backend.init_ends.acquire().await;
         let reply = rig.begin(rig.lease(0, 1, Duration::ZERO, Duration::from_secs(1))).await;
-        assert_eq!((timed_out_after_ms(&reply), rig.holds(0)), (Some(0), Holding::Starting(VersionId(1))));
+        assert_eq!(
+            (timeout_in(&reply), rig.holds(0)),
+            (Some(Timeout::InInit), Holding::Starting(VersionId(1)))
+        );
 
         drop(slow_init);
 

@@ -124,7 +124,8 @@ fn count(
         let (runs, before) =
             (Vec::from_iter((0..(rate / 100.0).ceil() as usize).map(draw)), fairness::thread_cpu_time());
         for &(tenant, ms) in &runs {
-            let run = usage::Run { duration: Duration::from_millis(ms), is_error: false, is_cold: false };
+            let duration = Duration::from_millis(ms);
+            let run = usage::Run { duration, billed: duration, is_error: false, is_cold: false };
             usage::count_run(&versions[tenant], Some(&live), run);
         }
         counting += fairness::thread_cpu_time() - before;

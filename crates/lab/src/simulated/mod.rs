@@ -18,7 +18,7 @@ use guard::Guard;
 use lease::Time;
 use model::{Invocation, Language, NodeConfig, Outcome, Runtime, Version};
 use protocol::Refusal;
-use sandbox::Deadlines;
+use sandbox::{Deadlines, RunResult};
 use scheduler::{MemoryReading, StartError};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
@@ -69,6 +69,42 @@ struct Timer {
 }
 
 impl Timer {
+    /// `None` if it is too late to begin.
+    async fn run(&mut self, invocation: &Invocation, deadlines: Deadlines) -> Option<Outcome> {
+        let request = serde_json::from_slice::<probe::Request>(&invocation.payload);
+        let Some(request) = request.ok().filter(|request| request.token != 0) else {
+            return Some(Outcome::success(invocation.payload.clone()));
+        };
+        let began = now();
+        let (mut time, start_by, end) = (began, Time::from(deadlines.start_by), Time::from(deadlines.end));
+        if time >= start_by.min(end) {
+            return None;
+        }
+        let mut evidence = self.witness.begin(&request, time.0);
+        let wake = end.min(time + Duration::from_micros(request.sleep_us));
+        while time < wake {
+            self.alarms.sleep_until(wake.min(time + KILL_CHECK_INTERVAL)).await;
+            time = now();
+            self.guard.catch_up(time);
+            if self.is_killed() {
+                return Some(Outcome::unknown("The sandbox was killed"));
+            }
+        }
+        if time < end {
+            evidence.end_us = time.0;
+            if let Some(lab) = request.report_to {
+                let fingerprint = probe::fingerprint(invocation.request_id, &request.pad);
+                if let Err(error) = Box::pin(report(lab, Receipt { token: request.token, fingerprint })).await
+                {
+                    return Some(Outcome::function_error("Probe.NotReported", &error.to_string()));
+                }
+            }
+            return Some(Outcome::success(evidence.to_json().into()));
+        }
+        self.timed_out = true;
+        Some(Outcome::timed_out(invocation.request_id, self.timeout_s).after(end - began))
+    }
+
     fn is_killed(&self) -> bool {
         self.guard.firings.get() != self.firings_at_start || self.monitor.is_killed.load(Ordering::Relaxed)
     }
@@ -187,39 +223,12 @@ fn start_time(runtime: Runtime) -> Duration {
 impl Sandbox for Timer {
     type Monitor = NoProcess;
 
-    async fn invoke(&mut self, invocation: &Invocation, deadlines: Deadlines) -> Outcome {
-        let request = serde_json::from_slice::<probe::Request>(&invocation.payload);
-        let Some(request) = request.ok().filter(|request| request.token != 0) else {
-            return Outcome::success(invocation.payload.clone());
-        };
+    async fn invoke(&mut self, invocation: &Invocation, deadlines: Deadlines) -> RunResult {
         let began = now();
-        let (mut time, start_by, end) = (began, Time::from(deadlines.start_by), Time::from(deadlines.end));
-        if time >= start_by.min(end) {
-            return Outcome::timed_out(invocation.request_id, self.timeout_s).after(Duration::ZERO);
+        match self.run(invocation, deadlines).await {
+            Some(outcome) => RunResult::billed_in_full(outcome, now() - began),
+            None => RunResult::NeverBegan,
         }
-        let mut evidence = self.witness.begin(&request, time.0);
-        let wake = end.min(time + Duration::from_micros(request.sleep_us));
-        while time < wake {
-            self.alarms.sleep_until(wake.min(time + KILL_CHECK_INTERVAL)).await;
-            time = now();
-            self.guard.catch_up(time);
-            if self.is_killed() {
-                return Outcome::unknown("The sandbox was killed");
-            }
-        }
-        if time < end {
-            evidence.end_us = time.0;
-            if let Some(lab) = request.report_to {
-                let fingerprint = probe::fingerprint(invocation.request_id, &request.pad);
-                if let Err(error) = Box::pin(report(lab, Receipt { token: request.token, fingerprint })).await
-                {
-                    return Outcome::function_error("Probe.NotReported", &error.to_string());
-                }
-            }
-            return Outcome::success(evidence.to_json().into());
-        }
-        self.timed_out = true;
-        Outcome::timed_out(invocation.request_id, self.timeout_s).after(end - began)
     }
 
     fn is_usable(&mut self) -> bool {

@@ -27,8 +27,9 @@ pub(super) struct Grant {
     is_frozen: AtomicBool,
     /// Version 1's count of charges that have met the limit, as last read.
     limit_hits: AtomicU64,
-    /// By [`now`](crate::now).
+    /// Both by [`now`](crate::now).
     waited_at_us: AtomicU64,
+    refused_at_us: AtomicU64,
 }
 
 impl Default for Grant {
@@ -40,8 +41,13 @@ impl Default for Grant {
             is_frozen: false.into(),
             limit_hits: 0.into(),
             waited_at_us: 0.into(),
+            refused_at_us: 0.into(),
         }
     }
+}
+
+fn stamp(time_us: &AtomicU64) {
+    time_us.fetch_max(crate::now().as_micros() as u64, Relaxed);
 }
 
 impl OwnedCgroup {
@@ -127,14 +133,17 @@ impl OwnedCgroup {
                     && read_number(&self.memory, "memory.oom_control", "under_oom ").is_ok_and(|it| it > 0)
             }
         };
-        if self.has_new_refusal() || is_waiting {
-            self.note_lack();
+        self.note_refusals();
+        if is_waiting {
+            stamp(&self.grant.waited_at_us);
         }
         is_waiting
     }
 
-    fn note_lack(&self) {
-        self.grant.waited_at_us.fetch_max(crate::now().as_micros() as u64, Relaxed);
+    fn note_refusals(&self) {
+        if self.has_new_refusal() {
+            stamp(&self.grant.refused_at_us);
+        }
     }
 
     /// Whether it has met its limit since the last call, with no cached files left to drop. A system call that fails there
@@ -151,17 +160,20 @@ impl OwnedCgroup {
         self.memory != self.unified
     }
 
-    /// Whether its processes may have been held up or refused memory at its grant since then.
-    pub fn has_lacked_memory_since(&self, time: Duration) -> bool {
-        let is_full = |used: u64| {
-            used + CHARGE_TOLERANCE >= self.grant()
-                && used + CHARGE_TOLERANCE >= self.grant() + self.cached_file_bytes()
-        };
-        if self.has_new_refusal() {
-            self.note_lack();
-        }
+    /// Whether it has been [seen to wait](Self::waits_for_memory) since then. It costs no system call.
+    pub fn has_waited_for_memory_since(&self, time: Duration) -> bool {
         Duration::from_micros(self.grant.waited_at_us.load(Relaxed)) >= time
-            || self.memory_bytes().is_ok_and(is_full)
+    }
+
+    /// Whether one of its system calls may have failed for want of memory since then. None does while it has credit left.
+    pub fn may_have_been_refused_memory_since(&self, time: Duration) -> bool {
+        let limit = self.grant() + self.credit();
+        let is_full = |used: u64| {
+            used + CHARGE_TOLERANCE >= limit && used + CHARGE_TOLERANCE >= limit + self.cached_file_bytes()
+        };
+        self.note_refusals();
+        Duration::from_micros(self.grant.refused_at_us.load(Relaxed)) >= time
+            || (self.grant_can_refuse() && self.memory_bytes().is_ok_and(is_full))
     }
 
     /// For a new or vacated cgroup that is to be a tenant's.

@@ -9,6 +9,7 @@ mod cpu_quota;
 mod grant;
 mod janitor;
 mod open_files;
+mod run_times;
 mod tmp_room;
 mod tree;
 
@@ -25,6 +26,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 pub use open_files::OpenFiles;
+pub use run_times::{RunTimes, RunWaits};
 use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
 pub use tree::{Charge, OwnedCgroup, PIDS_PER_SANDBOX, in_own_cgroup, make_root, remove_recorded};
@@ -52,6 +54,16 @@ pub struct Memory {
     pub sandboxes: u64,
     /// The kernel's caches that dead sandboxes have left, which count as available.
     pub leftovers: u64,
+}
+
+/// As `/proc` names them.
+#[derive(Clone, Copy)]
+#[repr(u8)]
+pub enum ThreadState {
+    /// It is running, or waits for a core.
+    Runnable = b'R',
+    /// It waits in the kernel, as it does for memory.
+    Uninterruptible = b'D',
 }
 
 impl Cgroup {
@@ -155,12 +167,19 @@ impl Cgroup {
 
     /// Whether any of its threads is running or waits for a core. It blocks.
     pub fn has_runnable_thread(&self) -> bool {
-        let is_runnable = |thread: &str| {
+        self.has_thread(ThreadState::Runnable)
+    }
+
+    /// It blocks.
+    pub fn has_thread(&self, state: ThreadState) -> bool {
+        let is_in_state = |thread: &str| {
             let stat = fs::read(format!("/proc/{thread}/task/{thread}/stat")).unwrap_or_default();
             // The state follows the thread's name, which may hold any bytes.
-            stat.rsplit(|&byte| byte == b')').next().is_some_and(|rest| rest.starts_with(b" R"))
+            stat.rsplit(|&byte| byte == b')')
+                .next()
+                .is_some_and(|rest| rest.starts_with(&[b' ', state as u8]))
         };
-        read(&self.unified, "cgroup.threads").is_ok_and(|threads| threads.lines().any(is_runnable))
+        read(&self.unified, "cgroup.threads").is_ok_and(|threads| threads.lines().any(is_in_state))
     }
 
     /// Kills the processes of a cgroup that has no children one by one, which needs no lock that others hold. It blocks

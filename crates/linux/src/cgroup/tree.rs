@@ -6,7 +6,7 @@ use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
@@ -15,7 +15,7 @@ use anyhow::{Context, bail, ensure};
 use super::grant::Grant;
 use super::janitor::{Janitor, Refresh, reset_connections_of};
 use super::tmp_room::TmpRoom;
-use super::{Cgroup, is_busy, read, write};
+use super::{Cgroup, RunTimes, is_busy, read, write};
 
 /// Processes and threads together.
 pub const PIDS_PER_SANDBOX: u64 = 256;
@@ -45,6 +45,7 @@ pub struct OwnedCgroup {
     pub is_throttled: AtomicBool,
     /// How many invokes or inits are running in it. They are counted only on a sandbox's cgroup and on its tenant's.
     pub runs: AtomicU32,
+    run_times: Mutex<RunTimes>,
     /// A run or a start has begun since the sampler last asked. This and the next four are only on a tenant's cgroup.
     has_worked: AtomicBool,
     /// The sampler wants to know at once when one does.
@@ -83,6 +84,8 @@ pub struct Running(Arc<OwnedCgroup>);
 
 impl Drop for Running {
     fn drop(&mut self) {
+        let mut times = self.0.run_times();
+        times.took = Some(crate::now().saturating_sub(times.began));
         self.0.runs.fetch_sub(1, Ordering::Relaxed);
         self.0.tenant().runs.fetch_sub(1, Ordering::Relaxed);
     }
@@ -195,7 +198,12 @@ impl OwnedCgroup {
         Charge { cgroup: self.clone(), bytes }
     }
 
-    pub fn count_run(self: &Arc<Self>) -> Running {
+    pub fn run_times(&self) -> MutexGuard<'_, RunTimes> {
+        self.run_times.lock().expect("nothing panics while holding it")
+    }
+
+    pub fn count_run(self: &Arc<Self>, began: Duration, allowed: Duration) -> Running {
+        *self.run_times() = RunTimes { began, allowed, ..RunTimes::default() };
         self.runs.fetch_add(1, Ordering::Relaxed);
         self.tenant().runs.fetch_add(1, Ordering::Relaxed);
         self.note_activity();
@@ -291,6 +299,7 @@ impl OwnedCgroup {
             killed_for_own_memory: false.into(),
             is_throttled: false.into(),
             runs: 0.into(),
+            run_times: Mutex::default(),
             has_worked: false.into(),
             wakes_sampler: false.into(),
             grant: Grant::default(),
@@ -480,7 +489,7 @@ mod tests {
         let (tenant, neighbour) = (within(Some(root.clone())), within(Some(root)));
         let clone = within(Some(within(Some(tenant.clone()))));
 
-        drop(clone.count_run());
+        drop(clone.count_run(Duration::ZERO, TIMEOUT));
 
         assert!(tenant.take_activity() && !neighbour.take_activity());
         assert!(!tenant.take_activity(), "it has been idle since");

@@ -62,7 +62,10 @@ impl RunReport {
                 (Some(("Restore Duration", "restoreDurationMs", Figure::Micros(duration_us))), 0)
             }
         };
-        let billed_ms = self.duration_us.saturating_add(init_us).div_ceil(1000).max(1);
+        let billed_ms = match &self.status {
+            RunStatus::Error(kind) if &**kind == "Lanternfish.OutcomeUnknown" => 0,
+            _ => self.duration_us.saturating_add(init_us).div_ceil(1000).max(1),
+        };
         let used = self.max_memory_used_mb.map(|mb| ("Max Memory Used", "maxMemoryUsedMB", Figure::Mb(mb)));
         let always = [
             ("Duration", "durationMs", Figure::Micros(self.duration_us)),

@@ -97,6 +97,8 @@ impl Blank {
         }
         machine.kernel_memory.admit(&self.cgroup, Some(&self.init), version.memory_mb);
         let freezer_handle = machine.freezer.admit(self.cgroup, version.memory_mb, self.is_template);
-        Sandbox::new(version, self.init, self.channel, self.output, log, freezer_handle, account)
+        let sandbox =
+            Sandbox::new(version, self.init, self.channel, self.output, log, freezer_handle, account)?;
+        Ok(sandbox.with_waiver(self.machine.waiver_of(version.tenant)))
     }
 }

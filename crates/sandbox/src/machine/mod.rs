@@ -41,6 +41,8 @@ use crate::resources::Resources;
 use crate::runtime::InstalledRuntime;
 use crate::template::Cgroups;
 use crate::tmp_space::TmpSpace;
+use crate::wait_meter::WaitMeter;
+use crate::waiver::{Waiver, Waivers};
 use crate::{Accounts, LogWriter, NetworkGrants, Sandbox};
 
 /// Every `mkdir` of a cgroup takes one kernel lock. More builders would only make clones and thaws wait longer for it.
@@ -77,6 +79,7 @@ struct Inner {
     builders: Semaphore,
     spares: Mutex<Vec<Spare>>,
     freezer: Freezer,
+    waivers: Arc<Mutex<Waivers>>,
     kernel_memory: KernelMemory,
     tmp_space: Arc<TmpSpace>,
     compile_caches: CompileCaches,
@@ -99,10 +102,10 @@ struct Spare {
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
-    /// The function's own doing. This is the answer for the invoke that waited.
+    /// The init began, and failed. Its `timing.start_us` is the time that is billed for it.
     #[error("the function's init failed")]
     Init(Outcome),
-    /// Ours. No tenant code has run.
+    /// Our fault. No tenant code has run.
     #[error("{0:#}")]
     Platform(#[from] anyhow::Error),
 }
@@ -151,6 +154,7 @@ impl Machine {
         let (numbers, tasks) = cgroup.pid_limits_around(config.workers_on_machine() as u64)?;
         let pid_limits = PidLimits { numbers, tasks, are_numbers_counted: spawners.leave_pid_numbers };
         cgroup.limit_tasks(pid_limits.for_all_tenants(0))?;
+        let cores = std::thread::available_parallelism()?.get() as f64 / config.workers_on_machine() as f64;
         let inner = Inner {
             kill_orders,
             spawners,
@@ -167,10 +171,11 @@ impl Machine {
             workers_on_machine: config.workers_on_machine() as u64,
             clone_builders: cgroup.add_builders()?,
             kernel_memory: KernelMemory::start(&cgroup, config.workers_on_machine())?,
+            freezer: Freezer::start(WaitMeter::start(&cgroup, cores)?),
+            waivers: Arc::new(Waivers::new(cores).into()),
             cgroup,
             builders: Semaphore::new(CGROUP_BUILDERS),
             spares: Mutex::default(),
-            freezer: Freezer::start(),
             tmp_space: TmpSpace::start()?,
             compile_caches: CompileCaches::default(),
             _lock: lock,
@@ -301,6 +306,10 @@ impl Machine {
 
     pub(crate) fn tmp_space(&self) -> &TmpSpace {
         &self.0.tmp_space
+    }
+
+    pub(crate) fn waiver_of(&self, tenant: TenantId) -> Waiver {
+        Waiver { all: self.0.waivers.clone(), tenant }
     }
 
     pub(crate) fn freezer(&self) -> &Freezer {

@@ -251,7 +251,8 @@ impl Template {
         let _ =
             message::send(&clone.channel, &(log.stream().to_string(), pages_to_prefetch, account.key), &[]);
         let mut sandbox =
-            Sandbox::new(version, clone.init, clone.channel, clone.output, log, freezer_handle, account)?;
+            Sandbox::new(version, clone.init, clone.channel, clone.output, log, freezer_handle, account)?
+                .with_waiver(self.0.machine.waiver_of(version.tenant));
         sandbox.set_membership(clone.membership, self.0.mode);
         self.0.await_clone(&mut sandbox).await?;
         if self.0.mode.is_snap_start() {

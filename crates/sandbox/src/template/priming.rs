@@ -67,6 +67,7 @@ pub(super) async fn prime(template: &mut Sandbox, event: Bytes) -> Result<String
             Invocation { request_id: RequestId::random(), payload: event.clone(), ..Invocation::default() };
         let outcome =
             template.invoke(&invocation, linux::now() + Duration::from_secs(timeout_s.into())).await;
+        let outcome = outcome.outcome().unwrap_or_else(|| Outcome::unknown("Its worker was held up"));
         calls += 1;
         if outcome.ending != Ending::Success || !template.is_usable() {
             return Err(StartError::Init(outcome));

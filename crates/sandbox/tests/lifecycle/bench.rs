@@ -151,7 +151,7 @@ pub fn invocation(event: Value) -> Invocation {
 }
 
 pub async fn invoke(sandbox: &mut Sandbox, event: Value) -> Outcome {
-    sandbox.invoke(&invocation(event), linux::now() + TIMEOUT).await
+    sandbox.invoke(&invocation(event), linux::now() + TIMEOUT).await.outcome().unwrap()
 }
 
 #[track_caller]

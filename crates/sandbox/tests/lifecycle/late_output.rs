@@ -27,7 +27,7 @@ async fn unread_lines_outlast_a_timeout(bench: &Bench) {
     let run = invocation(json!({"lines": LINES, "sleep": 600}));
     use_up_share(bench).await;
 
-    assert_ne!(sandbox.invoke(&run, linux::now() + ALLOWED).await.ending, Ending::Success);
+    assert_ne!(sandbox.invoke(&run, linux::now() + ALLOWED).await.outcome().unwrap().ending, Ending::Success);
     sandbox.destroy().await;
 
     eventually("every line is logged", || lines_of(bench, &run) == LINES).await;
@@ -39,8 +39,11 @@ async fn unread_lines_do_not_go_to_the_next_invoke(bench: &Bench) {
     let next = Invocation { wants_log_tail: true, ..invocation(json!({"lines": 0, "sleep": 0})) };
     use_up_share(bench).await;
 
-    assert_eq!(sandbox.invoke(&first, linux::now() + ALLOWED).await.ending, Ending::Success);
-    let tail = sandbox.invoke(&next, linux::now() + TIMEOUT).await.log_tail.unwrap();
+    assert_eq!(
+        sandbox.invoke(&first, linux::now() + ALLOWED).await.outcome().unwrap().ending,
+        Ending::Success
+    );
+    let tail = sandbox.invoke(&next, linux::now() + TIMEOUT).await.outcome().unwrap().log_tail.unwrap();
 
     assert!(!String::from_utf8_lossy(&tail).contains("seat"));
     eventually("every line is logged", || lines_of(bench, &first) == LINES).await;

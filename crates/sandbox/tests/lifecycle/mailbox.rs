@@ -95,13 +95,13 @@ async fn any_mix_of_sizes_output_and_late_events_is_answered_in_order(bench: &Be
             if rand::random_ratio(1, 5) {
                 let deadlines = Deadlines { start_by: linux::now(), ..(linux::now() + TIMEOUT).into() };
                 let late = sandbox.invoke(&invocation(json!("late")), deadlines).await;
-                assert_eq!(late.timed_out_after_ms, Some(0), "{file}");
+                assert!(matches!(late, sandbox::RunResult::NeverBegan), "{file}");
             }
             let (prints, length) = (rand::random_ratio(1, 3), size());
             let print = if prints { print.replace('%', &round.to_string()) } else { String::new() };
             let event = invocation(json!(format!("{print} {repeat}({length}{})", " ".repeat(size()))));
 
-            let outcome = sandbox.invoke(&event, linux::now() + TIMEOUT).await;
+            let outcome = sandbox.invoke(&event, linux::now() + TIMEOUT).await.outcome().unwrap();
 
             assert!(result(&outcome) == "y".repeat(length), "{file}");
             let expected = prints.then(|| (Some(event.request_id), round.to_string()));
@@ -144,7 +144,7 @@ async fn a_runtime_drops_an_event_that_it_finds_too_late(bench: &Bench) {
         let deadlines =
             Deadlines { deliver_by: linux::now(), ..(linux::now() + Duration::from_millis(600)).into() };
         assert_ne!(
-            sandbox.invoke(&invocation(json!("1")), deadlines).await.ending,
+            sandbox.invoke(&invocation(json!("1")), deadlines).await.outcome().unwrap().ending,
             model::Ending::Success,
             "{file}"
         );
@@ -176,8 +176,11 @@ async fn a_function_that_forks_or_closes_the_doorbell_is_still_answered(bench: &
     assert_eq!(error_type(&invoke(&mut sandbox, json!("os._exit(3)")).await), "Runtime.ExitError");
 
     let mut sandbox = warmed(bench.start("app.py", PYTHON).await).await;
-    let outcome =
-        sandbox.invoke(&invocation(json!("time.sleep(60)")), linux::now() + Duration::from_millis(400)).await;
+    let outcome = sandbox
+        .invoke(&invocation(json!("time.sleep(60)")), linux::now() + Duration::from_millis(400))
+        .await
+        .outcome()
+        .unwrap();
     assert!(outcome.ending != model::Ending::Success && !sandbox.is_usable());
 }
 

@@ -127,7 +127,8 @@ async fn handlers_see_their_context(bench: &Bench) {
     for (file, source) in [("app.py", python), ("app.js", node)] {
         let client_context = Some("{\"custom\":\n7}".into());
         let sent = Invocation { qualifier: Some("live".into()), client_context, ..invocation(json!({})) };
-        let outcome = bench.start(file, source).await.invoke(&sent, linux::now() + TIMEOUT).await;
+        let outcome =
+            bench.start(file, source).await.invoke(&sent, linux::now() + TIMEOUT).await.outcome().unwrap();
         let arn = "arn:aws:lambda:local-1:000000000000:function:checkout:live";
         assert_eq!(result(&outcome), json!([sent.request_id, arn, 7, true]));
     }
@@ -141,7 +142,9 @@ async fn output_is_attributed_to_the_request_that_printed_it(bench: &Bench) {
         let mut expected = vec![(None, "init".to_owned())];
         for number in 0..200 {
             let sent = Invocation { wants_log_tail: number == 9, ..invocation(json!(number)) };
-            if let Some(tail) = sandbox.invoke(&sent, linux::now() + TIMEOUT).await.log_tail {
+            if let Some(tail) =
+                sandbox.invoke(&sent, linux::now() + TIMEOUT).await.outcome().unwrap().log_tail
+            {
                 let id = sent.request_id;
                 let lines: Vec<_> = str::from_utf8(&tail).unwrap().lines().collect();
                 assert_eq!(lines[0], format!("START RequestId: {id} Version: $LATEST"));
@@ -218,12 +221,13 @@ async fn a_failed_init_is_named_as_lambda_names_it(bench: &Bench) {
 async fn a_run_is_stopped_at_its_end_and_never_begun_after_it(bench: &Bench) {
     let mut sandbox = bench.start("app.py", "def handler(e, c):\n print(e)\n while e: pass").await;
     let late = sandbox.invoke(&invocation(json!("late")), linux::now()).await;
-    assert_eq!(error_type(&late), "Sandbox.Timedout");
+    assert!(matches!(late, sandbox::RunResult::NeverBegan));
     result(&invoke(&mut sandbox, json!(0)).await);
     assert!(bench.printed.borrow().iter().all(|(_, line)| line == "0"));
 
     let (spin, end) = (invocation(json!(1)), linux::now() + Duration::from_millis(300));
     let (spinning, stalled) = with_stalls(sandbox.invoke(&spin, end)).await;
+    let spinning = spinning.outcome().unwrap();
     // This thread is the worker's loop, and one that has stood still for so long must not blame the function.
     let is_held_up = stalled > Duration::from_millis(200)
         && spinning.ending == model::Ending::PlatformError
@@ -239,7 +243,13 @@ async fn an_unfinished_line_is_in_the_tail_of_a_run_that_times_out(bench: &Bench
     let mut sandbox = bench.start("app.py", source).await;
     let sent = Invocation { wants_log_tail: true, ..invocation(json!({})) };
 
-    let tail = sandbox.invoke(&sent, linux::now() + Duration::from_secs(3)).await.log_tail.unwrap();
+    let tail = sandbox
+        .invoke(&sent, linux::now() + Duration::from_secs(3))
+        .await
+        .outcome()
+        .unwrap()
+        .log_tail
+        .unwrap();
 
     assert!(String::from_utf8_lossy(&tail).contains("step 3..."));
 }
@@ -271,7 +281,7 @@ async fn init_drops_an_event_that_reaches_it_late(bench: &Bench) {
         for length in [1, 3_000_000] {
             let deadlines = Deadlines { start_by: linux::now(), ..(linux::now() + TIMEOUT).into() };
             let late = sandbox.invoke(&invocation(json!("x".repeat(length))), deadlines).await;
-            assert_eq!(late.timed_out_after_ms, Some(0), "{file}");
+            assert!(matches!(late, sandbox::RunResult::NeverBegan), "{file}");
         }
         assert_eq!(result(&invoke(&mut sandbox, json!("in time")).await), json!(["in time"]));
     }
@@ -326,7 +336,7 @@ async fn all_that_a_node_handler_writes_is_logged_before_its_reply(bench: &Bench
             "exports.handler = async () => void process.{stream}.write(`${{'x'.repeat(999)}}\\n`.repeat(700))"
         );
         let (mut sandbox, sent) = (bench.start("app.js", &source).await, invocation(json!({})));
-        result(&sandbox.invoke(&sent, linux::now() + TIMEOUT).await);
+        result(&sandbox.invoke(&sent, linux::now() + TIMEOUT).await.outcome().unwrap());
         let own = bench.printed.take().into_iter().filter(|(id, _)| *id == Some(sent.request_id));
         assert_eq!(own.map(|(_, text)| text.matches('x').count()).sum::<usize>(), 999 * 700, "{stream}");
     }
@@ -358,7 +368,16 @@ async fn a_custom_runtime_is_busy_until_it_asks_for_another_event(bench: &Bench)
 
     let mut hangs =
         bench.start("bootstrap", &custom_runtime(&format!("{answers}; os.system('sleep 600')"))).await;
-    assert_eq!(result(&hangs.invoke(&invocation(json!(3)), linux::now() + Duration::from_secs(4)).await), 3);
+    assert_eq!(
+        result(
+            &hangs
+                .invoke(&invocation(json!(3)), linux::now() + Duration::from_secs(4))
+                .await
+                .outcome()
+                .unwrap()
+        ),
+        3
+    );
     assert!(!hangs.is_usable());
 }
 

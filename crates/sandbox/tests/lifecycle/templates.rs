@@ -172,7 +172,7 @@ async fn the_first_invoke_of_a_clone_reports_its_restore_duration(bench: &Bench)
     let mut clone = bench.clone_of(&bench.snap_start("app.py", &evaluating("")).await.unwrap()).await;
     for is_first in [true, false] {
         let sent = Invocation { wants_log_tail: true, ..invocation(json!("1")) };
-        let tail = clone.invoke(&sent, linux::now() + TIMEOUT).await.log_tail.unwrap();
+        let tail = clone.invoke(&sent, linux::now() + TIMEOUT).await.outcome().unwrap().log_tail.unwrap();
         assert_eq!(String::from_utf8_lossy(&tail).contains("MB\tRestore Duration: "), is_first);
     }
 }

@@ -109,7 +109,7 @@ fn an_init_that_outlasts_its_invoke_serves_the_next() {
     rig.wait(BUDGET - ms(50));
     assert!(rig.failed.is_empty());
     rig.wait(ms(50));
-    assert_eq!(rig.failed[&0], Failure::InitTooSlow { timeout_s: 30 });
+    assert_eq!(rig.failed[&0], Failure::InitTooSlow { timeout_s: 30, start });
 
     assert_eq!(rig.run(0, &checkout, MB), start);
 }

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use model::{Invocation, Outcome};
-use sandbox::{Deadlines, ResponseSink};
+use linux::cgroup::RunWaits;
+use model::Invocation;
+use sandbox::{Deadlines, ResponseSink, RunResult};
 
 /// Dropping one kills it.
 #[expect(async_fn_in_trait, reason = "the worker has one thread, so its futures need not be `Send`")]
@@ -18,9 +19,8 @@ pub trait Sandbox: 'static {
     /// Its tenant's, for all functions together.
     fn set_concurrency_limit(&self, _: u32) {}
 
-    /// Returns by the end, and never hands over the payload after the start-by time. A timeout [after](Outcome::after) no
-    /// time at all is proof that the code never saw it.
-    async fn invoke(&mut self, invocation: &Invocation, deadlines: Deadlines) -> Outcome;
+    /// Returns by the end, and never hands over the payload after the start-by time.
+    async fn invoke(&mut self, invocation: &Invocation, deadlines: Deadlines) -> RunResult;
 
     /// The same, but the response may go to `sink` in chunks instead of being in the outcome.
     async fn invoke_streaming(
@@ -28,7 +28,7 @@ pub trait Sandbox: 'static {
         invocation: &Invocation,
         deadlines: Deadlines,
         _sink: &impl ResponseSink,
-    ) -> Outcome {
+    ) -> RunResult {
         self.invoke(invocation, deadlines).await
     }
 
@@ -68,6 +68,11 @@ pub trait Monitor: Clone + Send + 'static {
     }
 
     fn cpu_time(&self) -> Duration;
+
+    /// For how much of the last `window` its init ran, and how long that waited meanwhile.
+    fn init_within_last(&self, window: Duration) -> (Duration, RunWaits) {
+        (window, RunWaits::default())
+    }
 
     /// Its processes and threads.
     fn tasks(&self) -> u64 {

@@ -18,7 +18,7 @@ impl Logs for Real {
         waited: Duration,
     ) {
         let mut log = self.log_for(version, Some(id));
-        if outcome.timed_out_after_ms.is_some() {
+        if outcome.timeout.is_some() {
             let seconds = version.timeout_s;
             let text = format!(
                 "Task timed out after {seconds}.00 seconds, while its sandbox was still initializing"

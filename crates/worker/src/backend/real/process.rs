@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use model::{Invocation, Outcome, TemplateNotes};
-use sandbox::{Deadlines, ResponseSink};
+use linux::cgroup::RunWaits;
+use model::{Invocation, TemplateNotes};
+use sandbox::{Deadlines, ResponseSink, RunResult};
 
 use super::code::Code;
 use crate::backend::{Monitor, Sandbox, Template};
@@ -29,7 +30,7 @@ impl Sandbox for Process {
         self.sandbox.set_concurrency_limit(limit);
     }
 
-    async fn invoke(&mut self, invocation: &Invocation, deadlines: Deadlines) -> Outcome {
+    async fn invoke(&mut self, invocation: &Invocation, deadlines: Deadlines) -> RunResult {
         let _run = self.code.note_run();
         self.sandbox.invoke(invocation, deadlines).await
     }
@@ -39,7 +40,7 @@ impl Sandbox for Process {
         invocation: &Invocation,
         deadlines: Deadlines,
         sink: &impl ResponseSink,
-    ) -> Outcome {
+    ) -> RunResult {
         let _run = self.code.note_run();
         self.sandbox.invoke_streaming(invocation, deadlines, sink).await
     }
@@ -93,6 +94,10 @@ impl Monitor for sandbox::Monitor {
 
     fn cpu_time(&self) -> Duration {
         self.cpu_time()
+    }
+
+    fn init_within_last(&self, window: Duration) -> (Duration, RunWaits) {
+        self.init_within_last(window)
     }
 
     fn tasks(&self) -> u64 {
