@@ -10,7 +10,7 @@ from harness import INVOKE, eventually
 from harness.bucket import bucket_down, stored_zips
 from harness.etcd import SMALL
 from test_backup import back_up_and_stop, follow
-from test_history import totals
+from test_history import totals, until_counted
 from test_log_store import printed, printer, say, until_told
 
 RESENDS = "lanternfish_log_resends_total"
@@ -111,6 +111,39 @@ def test_an_answered_run_is_counted_once_though_its_worker_is_killed(own_cluster
     assert tenant.invoke().error
     eventually(lambda: totals(tenant).get("errors"))
     assert totals(tenant)["invokes"] == 2
+
+
+def until_replicated(cluster):
+    """Returns once a control node has the counts of all runs so far."""
+    now = time.time()
+    eventually(lambda: cluster.metric("worker", "lanternfish_usage_replicated_until_seconds") > now)
+
+
+def lose_counts(cluster):
+    for name in "unsent-counts", "unsent-counts.new", "recent-counts", "recent-counts.copy":
+        (cluster.dir / "data/worker-0" / name).unlink(missing_ok=True)
+
+
+@pytest.mark.parametrize("disk", ["lost_for_good", "empty", "kept"])
+def test_runs_that_wait_for_the_bucket_are_counted_once_whatever_becomes_of_the_disk(own_cluster, disk):
+    cluster = own_cluster(*SMALL)
+    say(tenant := printer(cluster), "counted")
+    eventually(lambda: totals(tenant).get("invokes") == 1)
+
+    with bucket_down(cluster):
+        for _ in range(10):
+            tenant.invoke(event={"text": "unsent"}).result
+            until_replicated(cluster)
+        lost = cluster.kill_all("worker")
+    if disk != "kept":
+        lose_counts(cluster)
+
+    if disk != "lost_for_good":
+        restart(cluster, lost)
+        cluster.until_serving()
+        assert tenant.invoke().error
+        eventually(lambda: totals(tenant).get("errors"))
+    until_counted(tenant, invokes=11 if disk == "lost_for_good" else 12)
 
 
 @expected_to_fail("killed_node_loses_its_last_counts")

@@ -1,4 +1,5 @@
-//! The control plane. A node holds nothing of its own, and any number may serve at once.
+//! The control plane. Any number of nodes may serve at once. A node's disk has only notes that the other nodes have too: where
+//! logs end, and revocations that wait for the bucket.
 //!
 //! A front-end has checked each request's signature and says whose it is. A change is worked out on a
 //! snapshot, committed to etcd if the tenant's account is still as the snapshot had it, and acknowledged
@@ -87,8 +88,9 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
     .await?;
     let clock = store_clock.clone();
     let clock = Box::new(move || clock.now_at_least() / 1000);
-    let lease_ages = history::lease_ages(owners.clone(), &config.topology);
-    let usage = UsageService::start(&config, bucket.clone(), clock, mirror.clone(), lease_ages)?;
+    let workers = history::worker_names(mirror.clone(), &config.topology);
+    let lease_ages = history::lease_ages(owners.clone());
+    let usage = UsageService::start(&config, bucket.clone(), clock, mirror.clone(), workers, lease_ages)?;
     let is_migrated = blobs::migration::start(&config, code.clone(), mirror.clone())?;
     let control = Arc::new(Control {
         quotas: Arc::new(quotas::Quotas::new(config.settings.clone(), bucket.clone())),
@@ -348,7 +350,7 @@ impl axum::serve::Listener for FrontEnds {
         while let Some(socket) = &mut self.socket {
             tokio::select! {
                 accepted = socket.accept() => match accepted {
-                    (_, stream) if stream.is_for_usage() => self.usage.accept(stream),
+                    (_, stream) if stream.purpose() != wire::Purpose::General => self.usage.accept(stream),
                     (Role::Frontend, stream) => return (stream, self.address),
                     (_, stream) => self.logs.accept(stream),
                 },

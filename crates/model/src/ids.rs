@@ -49,6 +49,16 @@ id! {
     /// A logical host. One worker presents one or many.
     HostId(u32), "{}"
 }
+
+impl HostId {
+    /// The hosts of `worker-3` are 3000, 3001 and so on, whichever other workers come and go.
+    pub const PER_WORKER: u16 = 1000;
+
+    pub fn worker_name(self) -> String {
+        format!("{}-{}", crate::Role::Worker, self.0 / u32::from(Self::PER_WORKER))
+    }
+}
+
 id! {
     /// A placement partition, and with it a cell: its hosts and its tenants.
     PartitionId(u16), "{}"

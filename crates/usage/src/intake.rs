@@ -1,5 +1,6 @@
 //! Writing batches to the bucket as they come. Any control node may write to any shard, with one object for many batches.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
@@ -13,8 +14,8 @@ use crate::store::{Folder, Store};
 use crate::table::Writer;
 use crate::tuning::{INTAKE_BURST, INTAKE_INTERVAL, MAX_SHIPMENTS};
 
-/// A batch is confirmed by sending on its channel.
-type Waiting = (Batch, oneshot::Sender<()>);
+/// One shipment's batches for a shard. They are confirmed by sending on the channel.
+type Waiting = (Vec<Batch>, oneshot::Sender<()>);
 
 #[derive(Clone)]
 pub struct Intake(Arc<[mpsc::Sender<Waiting>]>);
@@ -29,13 +30,16 @@ impl Intake {
         Self(Shard::all().map(start).collect())
     }
 
+    /// The batches of each shard go into one object, so they are stored together or not at all.
     pub async fn store(&self, Shipment(batches): Shipment) -> Receipt {
-        let store = async |batch: Batch| {
+        let mut shards = BTreeMap::<usize, Vec<Batch>>::new();
+        batches.into_iter().for_each(|batch| shards.entry(batch.shard.index()).or_default().push(batch));
+        let store = async |(shard, batches): (usize, Vec<Batch>)| {
             let (confirm, confirmed) = oneshot::channel();
-            _ = self.0[batch.shard.index()].send((batch, confirm)).await;
+            _ = self.0[shard].send((batches, confirm)).await;
             confirmed.await.is_ok()
         };
-        let stored = join_all(batches.into_iter().map(store)).await;
+        let stored = join_all(shards.into_iter().map(store)).await;
         if stored.contains(&false) { Receipt::Unavailable } else { Receipt::Stored }
     }
 }
@@ -46,7 +50,7 @@ async fn keep_writing(store: Arc<Store>, shard: Shard, mut queue: mpsc::Receiver
         paid_until = paid_until.max(Instant::now()) + INTAKE_INTERVAL;
         let pause = sleep((paid_until - Instant::now()).saturating_sub(INTAKE_BURST * INTAKE_INTERVAL));
         let (batches, confirmations): (Vec<_>, Vec<_>) = waiting.drain(..).unzip();
-        match write(&store, shard, batches).await {
+        match write(&store, shard, batches.into_iter().flatten().collect()).await {
             Ok(()) => confirmations.into_iter().for_each(|confirm| _ = confirm.send(())),
             Err(error) => {
                 wire::report_failure("store_usage", "bucket", &error);

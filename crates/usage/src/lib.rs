@@ -1,8 +1,9 @@
 //! Every tenant's history: runs and refusals by function, version and minute, kept in the bucket.
 //!
 //! Any thread may count. A node's [`Reporter`] numbers the counts in batches, and keeps each until a control node has written
-//! it to the bucket. Compaction merges those objects into tables, drops resent batches, and rolls minutes up into hours and
-//! days. [`UsageService`] is a control node's part. `journal/history.md` has the reasons.
+//! it to the bucket. Until then, a worker's batches are also on its disk and in a control node's memory. Compaction merges the
+//! bucket's objects into tables, drops resent batches, and rolls minutes up into hours and days.
+//! [`UsageService`] is a control node's part. `journal/history.md` has the reasons.
 
 mod backup;
 mod compaction;
@@ -11,9 +12,13 @@ mod intake;
 mod lineage;
 mod manifest;
 mod messages;
+mod outbox;
+mod parts;
 mod reader;
 mod reconciliation;
 mod recorder;
+mod replica;
+mod replicator;
 mod reporter;
 mod row;
 mod scrub;
@@ -36,4 +41,4 @@ pub use reporter::{Reporter, hurry};
 pub use row::{Resolution, Series};
 pub use service::UsageService;
 pub use summary::{Periods, Query, Scope, Summaries};
-pub use watermarks::LeaseAges;
+pub use watermarks::{LeaseAges, WorkerNames};

@@ -58,14 +58,14 @@ impl Manifest {
     fn lineage(&self) -> Ledger {
         let mut ledger = self.ledger.clone();
         if self.origin != 0 {
-            ledger.insert(BatchId { source: self.origin, serial: 0 }, NEVER_EXPIRES);
+            ledger.insert(BatchId::new(self.origin, 0), NEVER_EXPIRES);
         }
         ledger
     }
 
     /// Stands for exactly these tables.
     fn restore_mark(&self) -> BatchId {
-        BatchId { source: self.entries.iter().fold(0, |sum, entry| sum ^ entry.table.id), serial: 0 }
+        BatchId::new(self.entries.iter().fold(0, |sum, entry| sum ^ entry.table.id), 0)
     }
 
     fn last_heard(&self) -> u64 {

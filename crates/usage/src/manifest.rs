@@ -66,20 +66,20 @@ impl Serials {
 }
 
 impl Ledger {
-    /// Returns whether the batch is new.
-    pub fn insert(&mut self, BatchId { source, serial }: BatchId, now: u64) -> bool {
-        let (Serials(stored), heard) = self.0.entry(source).or_default();
+    /// Returns whether the batch is new. One that is not leaves the ledger as it was, even if some of its serials are new.
+    pub fn insert(&mut self, id: BatchId, now: u64) -> bool {
+        let (Serials(stored), heard) = self.0.entry(id.source).or_default();
         let mut serials = RangeSet::from_iter(stored.iter().cloned());
-        let is_new = serial < u64::MAX && !serials.contains(&serial);
+        let is_new = !id.serials().is_empty() && !serials.overlaps(&id.serials());
         if is_new {
-            serials.insert(serial..serial + 1);
+            serials.insert(id.serials());
             (*stored, *heard) = (serials.into_iter().collect(), now);
         }
         is_new
     }
 
-    pub fn contains(&self, BatchId { source, serial }: BatchId) -> bool {
-        self.0.get(&source).is_some_and(|(serials, _)| serials.covers(&(serial..serial + 1)))
+    pub fn contains(&self, id: BatchId) -> bool {
+        self.0.get(&id.source).is_some_and(|(serials, _)| serials.covers(&id.serials()))
     }
 
     pub fn last_serial(&self, source: u64) -> Option<u64> {

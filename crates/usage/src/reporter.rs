@@ -2,7 +2,6 @@
 
 use std::cell::RefCell;
 use std::net::SocketAddr;
-use std::path::PathBuf;
 use std::sync::LazyLock;
 use std::time::Duration;
 
@@ -14,9 +13,11 @@ use tokio::time::{sleep, timeout};
 use wire::{Identity, Limits, Receiver, Sender, report_failure};
 
 use crate::messages::{Receipt, Shipment};
+use crate::outbox::{Outbox, now};
 use crate::reconciliation::Posting;
 use crate::recorder;
-use crate::spool::{self, Numbering, Unsent};
+use crate::replicator::Replicator;
+use crate::spool;
 use crate::tuning::*;
 
 const SPOOL_FILE: &str = "unsent-counts";
@@ -47,12 +48,13 @@ impl Reporter {
     pub fn start(config: &NodeConfig) -> Result<Self> {
         let (identity, controls) = (Identity::load(config)?, config.topology.addresses(Role::Control));
         let (path, (stop, stopping)) = (config.data_dir.join(SPOOL_FILE), oneshot::channel());
-        let counts_runs = config.node.role == Role::Worker;
+        // Only workers count what is billed.
+        let replicator = (config.node.role == Role::Worker).then(|| Replicator::new(config)).transpose()?;
         recorder::switch_on();
         std::thread::Builder::new().name("usage".into()).spawn(move || {
             let uplink = Uplink { identity, controls, current: rand::random::<u16>().into(), link: None };
             let event_loop = wire::event_loop().expect("a new thread can have an event loop");
-            event_loop.block_on(report(Outbox::open(path), uplink, counts_runs, stopping));
+            event_loop.block_on(report(Outbox::open(path), uplink, replicator, stopping));
         })?;
         Ok(Self { stop })
     }
@@ -68,7 +70,7 @@ impl Reporter {
 async fn report(
     outbox: Outbox,
     mut uplink: Uplink,
-    counts_runs: bool,
+    replicator: Option<Replicator>,
     stopping: oneshot::Receiver<oneshot::Sender<()>>,
 ) {
     let outbox = RefCell::new(outbox);
@@ -83,14 +85,20 @@ async fn report(
             // A large file is rewritten less often.
             let rows = outbox.borrow().unsent.rows();
             pause(REPORT_INTERVAL + Duration::from_micros(100 * rows as u64)).await;
-            outbox.borrow_mut().save_if_stalled();
+            outbox.borrow_mut().save_if_stalled(*IS_HURRIED.borrow());
+        }
+    };
+    let keep_copies = async {
+        match replicator {
+            Some(replicator) => _ = tokio::join!(replicator.run(&outbox), keep_snapshots(&outbox)),
+            None => std::future::pending().await,
         }
     };
     let _done = tokio::select! {
         done = stopping => done,
         () = send => return,
         () = save => return,
-        () = keep_snapshots(&outbox), if counts_runs => return,
+        () = keep_copies => return,
     };
     outbox.borrow_mut().collect();
     outbox.borrow_mut().replace_debit(None);
@@ -122,87 +130,6 @@ async fn keep_snapshots(outbox: &RefCell<Outbox>) {
                 sleep(REPORT_INTERVAL).await;
             }
         }
-    }
-}
-
-fn now() -> u64 {
-    wire::unix_ms() / 1000
-}
-
-struct Outbox {
-    unsent: Unsent,
-    numbering: Numbering,
-    path: PathBuf,
-    /// Whether the file may have rows that have no batch ID in it.
-    is_on_disk: bool,
-    /// Whether rows have been collected since the last snapshot.
-    has_news: bool,
-    /// When the shipment that is under way was made.
-    sealed_at: tokio::time::Instant,
-}
-
-impl Outbox {
-    fn open(path: PathBuf) -> Self {
-        let unsent = Unsent::read(&path).inspect_err(|error| report_failure("store_usage", "disk", error));
-        _ = spool::reserve_room(&path).inspect_err(|error| report_failure("store_usage", "disk", error));
-        let (unsent, is_on_disk) = (unsent.unwrap_or_default(), path.exists());
-        Self {
-            unsent,
-            numbering: Numbering::random(),
-            path,
-            is_on_disk,
-            has_news: false,
-            sealed_at: tokio::time::Instant::now(),
-        }
-    }
-
-    fn collect(&mut self) {
-        let rows = recorder::take_all();
-        self.has_news |= !rows.is_empty();
-        rows.into_iter().for_each(|(row, proof)| self.unsent.add(row, proof));
-        metrics::gauge!("lanternfish_usage_unsent_rows").set(self.unsent.rows() as f64);
-        if self.numbering.open_debit.as_ref().is_some_and(|debit| debit.minute / 60 != now() / 60) {
-            self.replace_debit(Some(Posting::for_node(now())));
-        }
-    }
-
-    fn replace_debit(&mut self, next: Option<Posting>) {
-        self.unsent.replace_debit(&mut self.numbering, next);
-    }
-
-    fn next_shipment(&mut self) -> Option<Shipment> {
-        if self.unsent.seal(&mut self.numbering, now()) {
-            self.sealed_at = tokio::time::Instant::now();
-        }
-        // Otherwise the next life would send the same rows again, under other IDs.
-        if self.is_on_disk && !self.save() {
-            spool::remove(&self.path).ok()?;
-            self.is_on_disk = false;
-        }
-        Some(self.unsent.shipment.clone()).filter(|shipment| !shipment.0.is_empty())
-    }
-
-    fn snapshot(&mut self) -> Option<Vec<u8>> {
-        self.collect();
-        std::mem::take(&mut self.has_news).then(|| {
-            self.unsent.number_pending(&self.numbering);
-            self.unsent.contents()
-        })
-    }
-
-    fn save_if_stalled(&mut self) {
-        let is_late = *IS_HURRIED.borrow() || self.sealed_at.elapsed() >= REPORT_INTERVAL;
-        if is_late && !self.unsent.shipment.0.is_empty() {
-            self.collect();
-            self.save();
-        }
-    }
-
-    fn save(&mut self) -> bool {
-        self.unsent.number_pending(&self.numbering);
-        let saved = self.unsent.write(&self.path);
-        self.is_on_disk = saved.is_err() || !self.unsent.is_empty();
-        saved.inspect_err(|error| report_failure("store_usage", "disk", error)).is_ok()
     }
 }
 

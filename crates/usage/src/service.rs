@@ -1,6 +1,6 @@
 //! A control node's part: it takes other nodes' counts, compacts them, and reads them for tenants and operators.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -10,17 +10,20 @@ use catalog::Mirror;
 use catalog::seal::Seal;
 use model::{Catalog, MAX_CLOCK_SKEW_MS, NodeConfig, Qualifier, Role, TenantId};
 use rangemap::RangeSet;
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 use tokio::task::spawn_local;
+use tokio::time::sleep;
+use wire::Purpose;
 
 use crate::intake::Intake;
-use crate::messages::{Batch, Receipt, Shipment};
+use crate::messages::{Batch, Receipt, Replicated, Replication, Shipment};
 use crate::reconciliation::is_posting;
+use crate::replica::Replica;
 use crate::reporter::LIMITS;
 use crate::row::{Resolution, Series, Shard};
 use crate::store::{Clock, Store};
-use crate::tuning::{LONGEST_RUN_S, MAX_SHIPMENTS, REPORT_INTERVAL, SHARDS, SHIPMENT_ROWS};
-use crate::watermarks::{LeaseAges, Reporters};
+use crate::tuning::*;
+use crate::watermarks::{LeaseAges, Reporters, WorkerNames};
 use crate::{Counts, Query, Summaries, TenantUsage, compaction};
 
 #[derive(Clone)]
@@ -37,6 +40,7 @@ impl UsageService {
         bucket: Bucket,
         clock: Clock,
         mirror: Mirror,
+        workers: WorkerNames,
         lease_ages: LeaseAges,
     ) -> Result<Self> {
         let store = Store::new(bucket, Seal::load(&config.credentials_dir)?, clock);
@@ -45,27 +49,28 @@ impl UsageService {
         let compaction = compaction::keep_compacting(store.clone(), place, controls.len().max(1));
         let ((links, mut accepted), shared) = (mpsc::channel(MAX_SHIPMENTS), store.clone());
         let names = |role| config.topology.with_role(role).map(|node| node.name.clone());
-        let (workers, others) = (names(Role::Worker), names(Role::Frontend).chain(names(Role::Dispatcher)));
-        let reporters =
-            Arc::new(Reporters { workers: workers.collect(), others: others.collect(), lease_ages });
-        let (workers, scrubbed) = (reporters.workers.clone(), store.clone());
+        let others = names(Role::Frontend).chain(names(Role::Dispatcher)).collect();
+        let reporters = Arc::new(Reporters { workers, others, lease_ages });
+        let (expected, scrubbed) = (reporters.clone(), store.clone());
         let scrub =
             bucket::scrub::repeat(&config.settings, move || crate::scrub::check_all(scrubbed.clone()));
         std::thread::Builder::new().name("usage".into()).spawn(move || {
             wire::event_loop().expect("a new thread can have an event loop").block_on(async {
                 spawn_local(compaction);
                 spawn_local(scrub);
-                let intake = Intake::start(&shared);
-                spawn_local(expect_workers(shared.clone(), intake.clone(), workers));
+                let room_for_replicas = Arc::new(Semaphore::new(ALL_REPLICAS_BYTES));
+                let receiving =
+                    Receiving { intake: Intake::start(&shared), store: shared, mirror, room_for_replicas };
+                spawn_local(expect_workers(receiving.clone(), expected));
                 while let Some(stream) = accepted.recv().await {
-                    spawn_local(serve_link(stream, shared.clone(), intake.clone(), mirror.clone()));
+                    spawn_local(receiving.clone().serve(stream));
                 }
             })
         })?;
         Ok(Self { store, links, reporters })
     }
 
-    /// Takes a connection that was made by [`wire::connect_for_usage`].
+    /// Takes a connection that was made by [`wire::connect_for_usage`] or [`wire::connect_for_usage_replica`].
     pub fn accept(&self, stream: wire::Stream) {
         // If too many are waiting, the peer dials again.
         _ = self.links.try_send(stream);
@@ -103,37 +108,90 @@ impl UsageService {
     }
 }
 
-async fn expect_workers(store: Arc<Store>, intake: Intake, workers: Vec<String>) {
-    let started = (store.clock)();
+/// Gives each worker a first watermark, also one that is added while this node runs.
+async fn expect_workers(receiving: Receiving, reporters: Arc<Reporters>) {
+    let Receiving { store, intake, .. } = &receiving;
+    let (mut expected, mut since) = (BTreeSet::new(), (store.clock)());
     loop {
-        if let Ok(watermarks) = store.first_watermarks(&workers, started).await
-            && let Receipt::Stored = intake.store(watermarks).await
-        {
-            return;
+        let now = (store.clock)();
+        let new = Vec::from_iter((reporters.workers)().into_iter().filter(|name| !expected.contains(name)));
+        let store_watermarks = async |new, since| {
+            let watermarks = store.first_watermarks(new, since).await.ok()?;
+            matches!(intake.store(watermarks).await, Receipt::Stored).then_some(())
+        };
+        if new.is_empty() || store_watermarks(&new, since).await.is_some() {
+            expected.extend(new);
+            since = now;
+            sleep(NEW_WORKERS_INTERVAL).await;
+        } else {
+            sleep(REPORT_INTERVAL).await;
         }
-        tokio::time::sleep(REPORT_INTERVAL).await;
     }
 }
 
-async fn serve_link(stream: wire::Stream, store: Arc<Store>, intake: Intake, mirror: Mirror) {
-    let (node, needs_proof) = (stream.peer().name.clone(), stream.peer().role == Role::Worker);
-    let (sender, mut receiver) = wire::link::<Receipt, Shipment>(stream, LIMITS);
-    while let Ok(Shipment(mut batches)) = receiver.recv().await {
-        let rows = || batches.iter().flat_map(|batch| &batch.rows).map(|(row, _)| row);
-        if batches.len() > SHARDS || rows().count() > SHIPMENT_ROWS {
-            return;
+/// What serves the links of the nodes that count.
+#[derive(Clone)]
+struct Receiving {
+    store: Arc<Store>,
+    intake: Intake,
+    mirror: Mirror,
+    room_for_replicas: Arc<Semaphore>,
+}
+
+impl Receiving {
+    async fn serve(self, stream: wire::Stream) {
+        match stream.purpose() {
+            Purpose::UsageReplica => self.keep_replica(stream).await,
+            _ => self.take_shipments(stream).await,
         }
-        let mut catalog = mirror.catalog();
-        if rows().any(|row| !catalog.accounts.contains_key(&row.series.tenant) && !is_posting(&row.series)) {
-            let Ok(newest) = mirror.catch_up().await else {
-                sender.send(&Receipt::Unavailable);
-                continue;
-            };
+    }
+
+    async fn take_shipments(&self, stream: wire::Stream) {
+        let peer = stream.peer().clone();
+        let (sender, mut receiver) = wire::link::<Receipt, Shipment>(stream, LIMITS);
+        while let Ok(Shipment(batches)) = receiver.recv().await {
+            let rows: usize = batches.iter().map(|batch| batch.rows.len()).sum();
+            if batches.len() > SHIPMENT_BATCHES || rows > SHIPMENT_ROWS {
+                return;
+            }
+            sender.send(&self.store_batches(&peer, batches).await);
+        }
+    }
+
+    /// When the link ends, it goes on until the bucket has the replica.
+    async fn keep_replica(&self, stream: wire::Stream) {
+        let (peer, version) = (stream.peer().clone(), stream.version());
+        let mut replica = Replica::new(self.room_for_replicas.clone());
+        let (sender, mut receiver) = wire::link::<Replicated, Replication>(stream, LIMITS);
+        while let Ok(replication) = receiver.recv().await {
+            match replica.update(replication) {
+                Ok(bytes) => sender.send(&Replicated { held_bytes: bytes as u64 }),
+                Err(error) => {
+                    wire::report_failure("replicate_usage", "memory", &error);
+                    break;
+                }
+            }
+        }
+        drop(receiver);
+        // They are decoded for each attempt, so that an outage of the bucket leaves them within their room.
+        while let Ok(batches) = version.scope(|| replica.batches())
+            && let Receipt::Unavailable = self.store_batches(&peer, batches).await
+        {
+            sleep(REPORT_INTERVAL).await;
+        }
+    }
+
+    async fn store_batches(&self, from: &wire::Peer, mut batches: Vec<Batch>) -> Receipt {
+        let mut catalog = self.mirror.catalog();
+        let mut series = batches.iter().flat_map(|batch| &batch.rows).map(|(row, _)| &row.series);
+        if series.any(|series| !catalog.accounts.contains_key(&series.tenant) && !is_posting(series)) {
+            let Ok(newest) = self.mirror.catch_up().await else { return Receipt::Unavailable };
             catalog = newest;
         }
-        batches.iter_mut().for_each(|batch| vet(batch, &catalog, needs_proof, (store.clock)()));
+        let (needs_proof, now) = (from.role == Role::Worker, (self.store.clock)());
+        batches.iter_mut().for_each(|batch| vet(batch, &catalog, needs_proof, now));
         drop(catalog);
-        sender.send(&intake.store(store.with_watermark(&node, batches)).await);
+        self.intake.store(self.store.with_watermark(&from.name, batches)).await
     }
 }
 

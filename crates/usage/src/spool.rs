@@ -9,13 +9,15 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use model::LogId;
 use serde::{Deserialize, Serialize};
+use wire::report_failure;
 
-use crate::messages::{Batch, BatchId, Shipment};
+use crate::messages::{BEFORE_MERGED_BATCHES, Batch, BatchId, Serials, Shipment};
+use crate::parts::Parts;
 use crate::reconciliation::{Posting, is_posting};
 use crate::recorder::Counted;
 use crate::row::{Resolution, Row, Series, Shard};
 use crate::table::encode;
-use crate::tuning::{MAX_PENDING_ROWS, SHARDS, SHIPMENT_ROWS, SPOOL_RESERVE_BYTES};
+use crate::tuning::{MAX_MERGED_ROWS, MAX_PENDING_ROWS, SHARDS, SHIPMENT_ROWS, SPOOL_RESERVE_BYTES};
 
 /// Its encoding is a stored format.
 #[derive(Default, Serialize, Deserialize)]
@@ -25,6 +27,9 @@ pub struct Unsent {
     pending: BTreeMap<(Series, u64), Counted>,
     #[serde(skip)]
     backlog: Backlog,
+    /// In a file, these are among the backlog's shipments.
+    #[serde(skip)]
+    pub parts: Parts,
 }
 
 /// Gives the rows in a file their batch IDs, so that they count once even if an old copy of the file comes back. It follows
@@ -42,14 +47,14 @@ struct Backlog {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct LastIds {
     source: u64,
-    serials: [u64; SHARDS],
+    serials: Serials,
 }
 
 impl LastIds {
     fn ship(&mut self, rows: Vec<Counted>) -> Shipment {
         let batch = |(shard, rows): (Shard, _)| {
             self.serials[shard.index()] += 1;
-            Batch { shard, id: BatchId { source: self.source, serial: self.serials[shard.index()] }, rows }
+            Batch { shard, id: BatchId::new(self.source, self.serials[shard.index()]), rows }
         };
         Shipment(by_shard(rows).into_iter().map(batch).collect())
     }
@@ -85,13 +90,19 @@ impl Numbering {
 
 impl Unsent {
     pub fn is_empty(&self) -> bool {
-        self.shipment.0.is_empty() && self.pending.is_empty() && self.backlog.shipments.is_empty()
+        self.shipment.0.is_empty() && self.pending.is_empty() && self.backlog.shipments.is_empty() && self.parts.is_empty()
+    }
+
+    /// Those that never change again.
+    fn batches(&self) -> impl Iterator<Item = &Batch> {
+        let shipments = [&self.shipment].into_iter().chain(&self.backlog.shipments);
+        shipments.flat_map(|shipment| &shipment.0).chain(self.parts.unchanging())
     }
 
     /// Without postings.
     pub fn rows(&self) -> usize {
-        let batches = self.backlog.shipments.iter().chain([&self.shipment]).flat_map(|shipment| &shipment.0);
-        let all = self.pending.values().chain(batches.flat_map(|batch| &batch.rows));
+        let in_batches = self.batches().flat_map(|batch| &batch.rows);
+        let all = self.pending.values().chain(in_batches).chain(self.parts.merging_rows());
         all.filter(|(row, _)| !is_posting(&row.series)).count()
     }
 
@@ -114,7 +125,11 @@ impl Unsent {
         if !self.shipment.0.is_empty() || self.is_empty() {
             return false;
         }
-        if self.backlog.pending_ids.take().is_some() {
+        if !self.parts.is_empty() {
+            if self.backlog.shipments.is_empty() {
+                self.seal_parts(numbering, now);
+            }
+        } else if self.backlog.pending_ids.take().is_some() {
             numbering.renew_debit(now).for_each(|row| self.add(row, None));
             self.seal_numbered(&mut numbering.last, now);
         }
@@ -134,35 +149,101 @@ impl Unsent {
 
     /// Fixes the batch IDs of the pending counts. Call this before they are written.
     pub fn number_pending(&mut self, numbering: &Numbering) {
-        if self.pending.keys().any(|(series, _)| !is_posting(series)) {
+        if self.has_pending_counts() {
             self.backlog.pending_ids = Some(numbering.last);
         }
     }
 
-    /// Each shard's rows are cut into batches by themselves, so that more rows never make fewer batches.
+    fn has_pending_counts(&self) -> bool {
+        self.pending.keys().any(|(series, _)| !is_posting(series))
+    }
+
     fn seal_numbered(&mut self, ids: &mut LastIds, now: u64) {
-        let shards = by_shard(std::mem::take(&mut self.pending).into_values());
-        let mut shards = Vec::from_iter(shards.into_values().map(Vec::into_iter));
-        while shards.iter().any(|rows| rows.len() > 0) {
-            let mut rows =
-                Vec::from_iter(shards.iter_mut().flat_map(|rows| rows.take(SHIPMENT_ROWS / SHARDS - 2)));
+        for mut rows in self.cut_pending() {
             add_postings(&mut rows, now);
             self.backlog.shipments.push_back(ids.ship(rows));
         }
     }
 
-    /// A whole draft is newer than the file: its writer was killed while it waited for the disk.
+    /// Gives each shipment's rows. A shard's are cut by themselves, so that more rows never make fewer batches.
+    fn cut_pending(&mut self) -> impl Iterator<Item = Vec<Counted>> + use<> {
+        let shards = by_shard(std::mem::take(&mut self.pending).into_values());
+        let mut shards = Vec::from_iter(shards.into_values().map(Vec::into_iter));
+        std::iter::from_fn(move || {
+            let rows = shards.iter_mut().flat_map(|rows| rows.take(SHIPMENT_ROWS / SHARDS - 2));
+            Some(Vec::from_iter(rows)).filter(|rows| !rows.is_empty())
+        })
+    }
+
+    /// Makes parts of the pending rows, under the IDs that a file gives those rows.
+    fn close_pending(&mut self, ids: &mut LastIds) {
+        self.backlog.pending_ids = None;
+        self.cut_pending().for_each(|rows| self.parts.add(ids.ship(rows).0));
+    }
+
+    /// The postings get batches of their own, since a merged batch may be voided by its parts.
+    fn seal_parts(&mut self, numbering: &mut Numbering, now: u64) {
+        numbering.renew_debit(now).for_each(|row| self.add(row, None));
+        self.close_pending(&mut numbering.last);
+        for Shipment(mut batches) in pack(std::mem::take(&mut self.parts).into_batches()) {
+            let postings = postings_for(batches.iter().map(|batch| batch.shard), now);
+            batches.extend(numbering.last.ship(postings).0);
+            self.backlog.shipments.push_back(Shipment(batches));
+        }
+    }
+
+    /// Closes the pending counts, and gives about a shipment of this life's batches that come after `through`. It moves
+    /// `through` to the last of them.
+    pub fn next_to_replicate(&mut self, numbering: &mut Numbering, through: &mut Serials) -> Vec<&Batch> {
+        if self.has_pending_counts() {
+            self.close_pending(&mut numbering.last);
+        }
+        let is_new = |batch: &&Batch| {
+            batch.id.source == numbering.last.source && batch.id.serial > through[batch.shard.index()]
+        };
+        let (mut batches, mut rows) = (Vec::from_iter(self.batches().filter(is_new)), 0);
+        batches.sort_by_key(|batch| batch.id.serial);
+        batches.retain(|batch| {
+            let has_room = rows < SHIPMENT_ROWS;
+            rows += batch.rows.len();
+            has_room
+        });
+        batches.iter().for_each(|batch| through[batch.shard.index()] = batch.id.serials().end - 1);
+        batches
+    }
+
+    /// This life's batches before these have been confirmed.
+    pub fn stored_until(&self, numbering: &Numbering) -> Serials {
+        let mut ends = numbering.last.serials.map(|last| last + 1);
+        let unconfirmed = self.batches().map(|batch| (batch.shard, batch.id)).chain(self.parts.merging_ids());
+        for (shard, id) in unconfirmed.filter(|(_, id)| id.source == numbering.last.source) {
+            ends[shard.index()] = ends[shard.index()].min(id.serial);
+        }
+        ends
+    }
+
+    /// Gives the newest whole copy: the file, its draft or a snapshot. It fails only if the file is unreadable and has no copy.
     pub fn read(path: &Path) -> Result<Self> {
-        if Self::read_file(&draft_of(path)).is_ok_and(|draft| !draft.is_empty()) {
-            fs::rename(draft_of(path), path)?;
-        }
-        let mut unsent = Self::read_file(path)?;
-        // A loss of power may have damaged the one that was being written.
-        for snapshot in snapshots_of(path).iter().filter_map(|it| Self::read_file(it).ok()) {
-            if snapshot.backlog.generation > unsent.backlog.generation {
-                unsent = snapshot;
+        // A whole draft is newer than the file: its writer was killed while it waited for the disk.
+        let mut newest = match Self::read_file(&draft_of(path)) {
+            Ok(draft) if !draft.is_empty() => {
+                let renamed = fs::rename(draft_of(path), path).map_err(anyhow::Error::from);
+                _ = renamed.inspect_err(|error| report_failure("store_usage", "disk", error));
+                Ok(draft)
             }
+            _ => Self::read_file(path),
+        };
+        // A loss of power may have damaged the one that was being written.
+        let snapshots = snapshots_of(path).into_iter().filter_map(|file| Self::read_file(&file).ok());
+        for snapshot in snapshots.filter(|snapshot| snapshot.backlog.generation > 0) {
+            match &newest {
+                Ok(unsent) if unsent.backlog.generation >= snapshot.backlog.generation => continue,
+                Ok(_) => {}
+                Err(error) => report_failure("store_usage", "disk", error),
+            }
+            newest = Ok(snapshot);
         }
+        let mut unsent = newest?;
         // They may have been sent since the file was written, so no row may join them.
         if let Some(mut ids) = unsent.backlog.pending_ids.take() {
             let last_minute = unsent.pending.keys().map(|(_, minute)| *minute).max();
@@ -171,6 +252,8 @@ impl Unsent {
         Ok(unsent)
     }
 
+    /// A file has three sections, of which older releases wrote only the first or the first two. The third has each batch's
+    /// [`BatchId::later_serials`].
     fn read_file(path: &Path) -> Result<Self> {
         let contents = match fs::read(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Self::default()),
@@ -178,8 +261,19 @@ impl Unsent {
         };
         let (sum, encoded) = contents.split_first_chunk().context("the unsent counts are cut short")?;
         ensure!(crc32c::crc32c(encoded).to_le_bytes() == *sum, "the unsent counts are damaged");
-        let (unsent, rest) = postcard::take_from_bytes(encoded)?;
-        Ok(if rest.is_empty() { unsent } else { Self { backlog: postcard::from_bytes(rest)?, ..unsent } })
+        BEFORE_MERGED_BATCHES.scope(|| {
+            let (mut unsent, mut rest): (Self, _) = postcard::take_from_bytes(encoded)?;
+            if !rest.is_empty() {
+                (unsent.backlog, rest) = postcard::take_from_bytes(rest)?;
+            }
+            if !rest.is_empty() {
+                let later_serials: Vec<u64> = postcard::from_bytes(rest)?;
+                let shipments = [&mut unsent.shipment].into_iter().chain(&mut unsent.backlog.shipments);
+                let batches = shipments.flat_map(|shipment| &mut shipment.0);
+                batches.zip(later_serials).for_each(|(batch, count)| batch.id.later_serials = count);
+            }
+            Ok(unsent)
+        })
     }
 
     /// If nothing is unsent, it leaves no file.
@@ -198,7 +292,13 @@ impl Unsent {
 
     pub fn contents(&mut self) -> Vec<u8> {
         self.backlog.generation += 1;
-        let encoded = encode(&(&*self, &self.backlog));
+        let waiting = self.backlog.shipments.len();
+        self.backlog.shipments.extend(pack(self.parts.clone().into_batches()));
+        let shipments = [&self.shipment].into_iter().chain(&self.backlog.shipments);
+        let batches = shipments.flat_map(|shipment| &shipment.0);
+        let later_serials = Vec::from_iter(batches.map(|batch| batch.id.later_serials));
+        let encoded = BEFORE_MERGED_BATCHES.scope(|| encode(&(&*self, &self.backlog, later_serials)));
+        self.backlog.shipments.truncate(waiting);
         [&crc32c::crc32c(&encoded).to_le_bytes(), &encoded[..]].concat()
     }
 }
@@ -225,12 +325,33 @@ fn snapshots_of(path: &Path) -> [PathBuf; 2] {
     ["recent-counts", "recent-counts.copy"].map(|name| path.with_file_name(name))
 }
 
-fn add_postings(rows: &mut Vec<Counted>, now: u64) {
-    let shards = BTreeSet::from_iter(rows.iter().map(|(row, _)| Shard::of(row.series.tenant)));
-    for &shard in shards.range(..Shard::BOOKS) {
-        let posting = Posting::for_batch(shard, now);
-        rows.extend([(posting.debit(shard), None), (posting.credit(), None)]);
+/// Each shipment has room left for its postings.
+fn pack(batches: Vec<Batch>) -> Vec<Shipment> {
+    let (mut shipments, mut rows) = (Vec::<Shipment>::new(), 0);
+    for batch in batches {
+        rows += batch.rows.len();
+        match shipments.last_mut() {
+            Some(shipment) if rows <= MAX_MERGED_ROWS => shipment.0.push(batch),
+            _ => {
+                rows = batch.rows.len();
+                shipments.push(Shipment(vec![batch]));
+            }
+        }
     }
+    shipments
+}
+
+fn add_postings(rows: &mut Vec<Counted>, now: u64) {
+    rows.extend(postings_for(rows.iter().map(|(row, _)| Shard::of(row.series.tenant)), now));
+}
+
+/// A debit in each of these shards of tenants, and its credit.
+fn postings_for(shards: impl Iterator<Item = Shard>, now: u64) -> Vec<Counted> {
+    let post = |&shard: &Shard| {
+        let posting = Posting::for_batch(shard, now);
+        [(posting.debit(shard), None), (posting.credit(), None)]
+    };
+    BTreeSet::from_iter(shards).range(..Shard::BOOKS).flat_map(post).collect()
 }
 
 fn by_shard(rows: impl IntoIterator<Item = Counted>) -> BTreeMap<Shard, Vec<Counted>> {

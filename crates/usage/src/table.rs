@@ -7,9 +7,9 @@ use bytes::Bytes;
 use catalog::seal::Seal;
 use model::TenantId;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::messages::BatchId;
+use crate::messages::{BEFORE_MERGED_BATCHES, BatchId};
 use crate::row::Row;
 use crate::slice::FunctionKey;
 use crate::tuning::BLOCK_BYTES;
@@ -29,7 +29,17 @@ pub struct Table {
 /// The variant is the format's version.
 #[derive(Serialize, Deserialize)]
 enum StoredIndex {
-    V1(Index),
+    V1(#[serde(serialize_with = "write_v1", deserialize_with = "read_v1")] Index),
+    /// Only for intake with a merged batch, which no node makes before cluster version 12.
+    V2(Index),
+}
+
+fn write_v1<S: Serializer>(index: &Index, to: S) -> Result<S::Ok, S::Error> {
+    BEFORE_MERGED_BATCHES.scope(|| index.serialize(to))
+}
+
+fn read_v1<'de, D: Deserializer<'de>>(from: D) -> Result<Index, D::Error> {
+    BEFORE_MERGED_BATCHES.scope(|| Index::deserialize(from))
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -101,7 +111,7 @@ impl Cipher {
     }
 
     pub fn index(&self, table: Table, packed: &[u8]) -> Result<Index> {
-        let StoredIndex::V1(index) = self.unpack(table.index_at, packed)?;
+        let (StoredIndex::V1(index) | StoredIndex::V2(index)) = self.unpack(table.index_at, packed)?;
         Ok(index)
     }
 
@@ -167,7 +177,9 @@ impl Writer {
     pub fn finish(mut self) -> WholeTable {
         self.close_block();
         let index_at = self.written.len() as u64;
-        self.written.extend(self.cipher.pack(index_at, &encode(&StoredIndex::V1(self.index))));
+        let has_merged_batch = self.index.batches.iter().any(|id| id.later_serials > 0);
+        let index = if has_merged_batch { StoredIndex::V2(self.index) } else { StoredIndex::V1(self.index) };
+        self.written.extend(self.cipher.pack(index_at, &encode(&index)));
         let table = Table { index_at, bytes: self.written.len() as u64, ..self.table };
         WholeTable { table, contents: self.written.into() }
     }

@@ -1,6 +1,7 @@
 //! The store, on a folder and with a clock that the tests set.
 
 mod faults;
+mod replicas;
 mod restores;
 
 use std::collections::BTreeMap;
@@ -562,8 +563,11 @@ async fn minutes_are_overdue_while_every_node_is_silent_or_a_worker_that_has_had
     let overdue = async |lease_age| {
         let lease_ages =
             Box::new(move || Box::pin(async move { [("worker".to_owned(), lease_age)].into() }) as _);
-        let reporters =
-            Reporters { workers: vec!["worker".into()], others: vec!["frontend".into()], lease_ages };
+        let reporters = Reporters {
+            workers: Box::new(|| vec!["worker".into()]),
+            others: vec!["frontend".into()],
+            lease_ages,
+        };
         let overdue = cluster.another_node().overdue(&reporters).await.unwrap();
         Vec::from_iter(overdue.iter().map(|it| ((it.start - START) / 60, (it.end - START) / 60)))
     };
@@ -590,14 +594,14 @@ async fn minutes_are_overdue_while_every_node_is_silent_or_a_worker_that_has_had
 async fn a_worker_that_has_never_been_heard_is_overdue() {
     let lease_ages = Box::new(|| Box::pin(async { [("worker".to_owned(), 300_u64)].into() }) as _);
     let reporters = Reporters {
-        workers: vec!["worker".into(), "idle".into()],
+        workers: Box::new(|| vec!["worker".into(), "idle".into()]),
         others: vec!["frontend".into()],
         lease_ages,
     };
     let cluster = Cluster::new();
     for start in [START, START + 120] {
         cluster
-            .send(&cluster.another_node().first_watermarks(&reporters.workers, start).await.unwrap())
+            .send(&cluster.another_node().first_watermarks(&(reporters.workers)(), start).await.unwrap())
             .await;
     }
     cluster.set_time(START + 10 * 60 + 30);

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use model::ProtocolVersion;
+
 /// Part of the stored format: a tenant's shard is its ID modulo this.
 pub const TENANT_SHARDS: usize = 16;
 /// The last is for reconciliation.
@@ -13,13 +15,33 @@ pub const HISTOGRAM_BITS: u32 = 5;
 
 /// A worker that dies loses the counts of this long, and of two syncs of its disk.
 pub const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(50);
-/// A node that loses its disk loses the counts of this long.
+/// A worker that loses its disk loses the counts of this long, and of a round trip to a control node.
+pub const REPLICATION_INTERVAL: Duration = Duration::from_millis(50);
+/// Any other node that dies loses the counts of this long.
 pub const REPORT_INTERVAL: Duration = Duration::from_secs(3);
 /// In its place once the node has been asked to stop.
 pub const HURRIED_INTERVAL: Duration = Duration::from_millis(250);
 pub const SHIPMENT_ROWS: usize = 20_000;
+/// A shipment's batches, when each row may be one.
+pub const SHIPMENT_BATCHES: usize = SHIPMENT_ROWS + SHARDS;
+/// A merged batch must fit in a shipment, beside its postings.
+pub const MAX_MERGED_ROWS: usize = SHIPMENT_ROWS - 2 * SHARDS;
+/// Older control nodes keep no replicas, and can't read merged batches.
+pub const REPLICAS_SINCE: ProtocolVersion = ProtocolVersion(12);
+/// A worker adds nothing to its replica while that holds this much, or while so many of its rows are unsent.
+pub const REPLICA_BYTES: usize = 16 << 20;
+pub const MAX_REPLICATED_ROWS: usize = MAX_PENDING_ROWS / 2;
+/// A control node ends a link whose replica would pass the first of these, or take all replicas past the second.
+pub const MAX_REPLICA_BYTES: usize = 2 * REPLICA_BYTES;
+pub const ALL_REPLICAS_BYTES: usize = 256 << 20;
+/// The pause after a worker has tried every control node for its replica.
+pub const REPLICA_REDIAL_INTERVAL: Duration = Duration::from_secs(1);
+/// A replica that shares its worker's machine or zone for want of another node is moved after this long, if it can be.
+pub const SECOND_BEST_REPLICA_TIME: Duration = Duration::from_secs(30);
 /// A node that stops on a full disk can save this much, which is about 10,000 rows.
 pub const SPOOL_RESERVE_BYTES: usize = 1 << 20;
+/// A control node looks for workers that have been added this often.
+pub const NEW_WORKERS_INTERVAL: Duration = Duration::from_secs(1);
 /// Counts that have not arrived this long after their minute are reported as missing.
 pub const OVERDUE_AFTER_S: u64 = 30;
 /// Beyond this many unsent rows, a node keeps new counts only by tenant and hour.

@@ -19,9 +19,12 @@ use crate::tuning::OVERDUE_AFTER_S;
 /// Gives the seconds since each worker's last lease, by its name, as far as the owners answer.
 pub type LeaseAges = Box<dyn Fn() -> BoxFuture<'static, BTreeMap<String, u64>> + Send + Sync>;
 
+/// Gives the names of the cluster's workers, with those that have been added since this node started.
+pub type WorkerNames = Box<dyn Fn() -> Vec<String> + Send + Sync>;
+
 /// The nodes that count, by name.
 pub struct Reporters {
-    pub workers: Vec<String>,
+    pub workers: WorkerNames,
     pub others: Vec<String>,
     pub lease_ages: LeaseAges,
 }
@@ -37,7 +40,7 @@ impl Store {
         Shipment(batches)
     }
 
-    /// For a control node that started at `since`. A worker that has never been heard is overdue from then, once it has a lease.
+    /// For workers that this node has known of since `since`. One that has never been heard is overdue from then, once it has a lease.
     pub async fn first_watermarks(self: &Arc<Self>, workers: &[String], since: u64) -> Result<Shipment> {
         let ledger = self.whole_ledger(Shard::BOOKS).await?;
         let unheard = workers.iter().filter(|worker| ledger.last_serial(self.source_of(worker)).is_none());
@@ -45,7 +48,7 @@ impl Store {
     }
 
     fn watermark_at(&self, node: &str, serial: u64) -> Batch {
-        Batch { shard: Shard::BOOKS, id: BatchId { source: self.source_of(node), serial }, rows: Vec::new() }
+        Batch { shard: Shard::BOOKS, id: BatchId::new(self.source_of(node), serial), rows: Vec::new() }
     }
 
     /// The whole minutes that are overdue from all nodes, or from a worker that has had a lease since.
@@ -54,10 +57,11 @@ impl Store {
         let (due_until, ledger) =
             (Resolution::Minute.floor(now - OVERDUE_AFTER_S), self.whole_ledger(Shard::BOOKS).await?);
         let watermark = |node: &String| ledger.last_serial(self.source_of(node)).map(|minute| minute * 60);
-        let newest = reporters.workers.iter().chain(&reporters.others).filter_map(watermark).max();
+        let workers = (reporters.workers)();
+        let newest = workers.iter().chain(&reporters.others).filter_map(watermark).max();
         let mut overdue = Vec::from_iter(newest.map(|newest| newest..due_until));
 
-        let silent = reporters.workers.iter().filter_map(|worker| Some((worker, watermark(worker)?)));
+        let silent = workers.iter().filter_map(|worker| Some((worker, watermark(worker)?)));
         let silent = Vec::from_iter(silent.filter(|(_, since)| *since < due_until));
         if !silent.is_empty() {
             let ages = (reporters.lease_ages)().await;

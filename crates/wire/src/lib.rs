@@ -50,6 +50,7 @@ pub use outage::{GIVE_UP_AFTER, Outage};
 pub use peers::PeerLinks;
 pub use redial::keep_linked;
 pub use stream::{
-    SHARED_PORT_MARK, Stream, admit_on_shared_port, connect, connect_for_usage, connect_to_shared_port,
+    Purpose, SHARED_PORT_MARK, Stream, admit_on_shared_port, connect, connect_for_usage,
+    connect_for_usage_replica, connect_to_shared_port,
 };
 pub use tasks::Tasks;

@@ -33,6 +33,17 @@ const ADMITTED: u8 = b'+';
 pub const SHARED_PORT_MARK: u8 = 0xfe;
 /// Sent first on a connection that carries counts of usage, which a node makes beside its other one to a control node.
 const USAGE_MARK: u8 = 0xfd;
+/// The same for a worker's replica of its counts. Control nodes know it from protocol version 12.
+const USAGE_REPLICA_MARK: u8 = 0xfc;
+
+/// What a connection was made for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    /// Whatever its two roles call for.
+    General,
+    Usage,
+    UsageReplica,
+}
 
 /// Calls the node at `address`, which must prove that it belongs there. Gives up by itself within seconds.
 pub async fn connect(identity: &Identity, address: SocketAddr) -> io::Result<Stream> {
@@ -44,9 +55,14 @@ pub async fn connect_to_shared_port(identity: &Identity, address: SocketAddr) ->
     connect_after(&[SHARED_PORT_MARK], identity, address, Role::Frontend).await
 }
 
-/// As [`connect`], to a control node, which finds that the stream [is for usage](Stream::is_for_usage).
+/// As [`connect`], to a control node, which finds that the stream has [`Purpose::Usage`].
 pub async fn connect_for_usage(identity: &Identity, address: SocketAddr) -> io::Result<Stream> {
     connect_after(&[USAGE_MARK], identity, address, Role::Control).await
+}
+
+/// The same for [`Purpose::UsageReplica`].
+pub async fn connect_for_usage_replica(identity: &Identity, address: SocketAddr) -> io::Result<Stream> {
+    connect_after(&[USAGE_REPLICA_MARK], identity, address, Role::Control).await
 }
 
 /// The listener's side of [`connect_to_shared_port`], for a socket whose first unread byte is the mark.
@@ -86,17 +102,26 @@ pub(crate) async fn admit(identity: Identity, mut socket: TcpStream) -> io::Resu
         let address = socket.peer_addr()?;
         let mut first = [0];
         socket.peek(&mut first).await?;
-        let is_for_usage = first == [USAGE_MARK] && identity.role() == Role::Control;
-        if is_for_usage {
+        let purpose = match (identity.role(), first) {
+            (Role::Control, [USAGE_MARK]) => Purpose::Usage,
+            (Role::Control, [USAGE_REPLICA_MARK]) => Purpose::UsageReplica,
+            _ => Purpose::General,
+        };
+        if purpose != Purpose::General {
             socket.read_u8().await?;
         }
         let tls = acceptor
             .accept(socket)
             .await
             .map_err(|error| negotiation::explain(error, identity.role(), address))?;
-        let mut stream = Stream { is_for_usage, ..Stream::after_handshake(tls.into())? };
+        let mut stream = Stream { purpose, ..Stream::after_handshake(tls.into())? };
         let caller = stream.peer.role;
-        if !(if is_for_usage { may_report_usage(caller) } else { may_call(caller, identity.role()) }) {
+        let is_allowed = match purpose {
+            Purpose::General => may_call(caller, identity.role()),
+            Purpose::Usage => may_report_usage(caller),
+            Purpose::UsageReplica => caller == Role::Worker,
+        };
+        if !is_allowed {
             return Err(denied(format!("{} may not call a {}", stream.peer.name, identity.role())));
         }
         stream.write_u8(ADMITTED).await?;
@@ -124,7 +149,7 @@ pub struct Stream {
     peer: Peer,
     version: ProtocolVersion,
     transport: Transport,
-    is_for_usage: bool,
+    purpose: Purpose,
 }
 
 enum Transport {
@@ -142,8 +167,8 @@ impl Stream {
         self.version
     }
 
-    pub fn is_for_usage(&self) -> bool {
-        self.is_for_usage
+    pub fn purpose(&self) -> Purpose {
+        self.purpose
     }
 
     pub fn is_encrypted(&self) -> bool {
@@ -179,7 +204,7 @@ impl Stream {
             (true, TlsStream::Server(tls)) => Transport::Plain(tls.into_inner().0),
             (false, tls) => Transport::Encrypted(Box::new(tls)),
         };
-        Ok(Self { peer, version, transport, is_for_usage: false })
+        Ok(Self { peer, version, transport, purpose: Purpose::General })
     }
 
     fn writer(self: Pin<&mut Self>) -> Pin<&mut (dyn AsyncWrite + Unpin)> {

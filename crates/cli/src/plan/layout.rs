@@ -10,13 +10,6 @@ use super::file::{ClusterFile, MachineEntry};
 use super::ports::Ports;
 use crate::names::{plain_name, role_and_number};
 
-/// The hosts of `worker-3` are 3000, 3001 and so on, whichever other workers come and go.
-const HOST_IDS_PER_WORKER: u16 = 1000;
-
-pub fn worker_of(host: HostId) -> String {
-    format!("{}-{}", Role::Worker, host.0 / u32::from(HOST_IDS_PER_WORKER))
-}
-
 /// A node that stays on its machine keeps the ports that it had in `previous`.
 pub fn lay_out(file: &ClusterFile, previous: Option<&Topology>, ports: Ports) -> Result<Topology> {
     let old_nodes = previous.map_or(&[][..], |topology| &topology.nodes);
@@ -74,7 +67,7 @@ fn hosts_of(
 ) -> Result<Vec<HostSpec>> {
     let count = machine.hosts_per_worker.or(file.hosts_per_worker).unwrap_or(file.partitions);
     ensure!(file.partitions > 0, "a cluster needs a partition");
-    ensure!((1..=HOST_IDS_PER_WORKER).contains(&count), "a worker has 1 to {HOST_IDS_PER_WORKER} hosts");
+    ensure!((1..=HostId::PER_WORKER).contains(&count), "a worker has 1 to {} hosts", HostId::PER_WORKER);
     let (worker, count) = (u32::from(worker), u32::from(count));
     let partitions = u32::from(file.partitions);
     let mut hosts: Vec<_> = old.iter().take(count as usize).copied().collect();
@@ -82,7 +75,7 @@ fn hosts_of(
         let in_turn =
             (0..partitions).map(|step| PartitionId(((worker * count + index + step) % partitions) as u16));
         let emptiest = in_turn.min_by_key(|&it| hosts.iter().filter(|host| host.partition == it).count());
-        let id = HostId(worker * u32::from(HOST_IDS_PER_WORKER) + index);
+        let id = HostId(worker * u32::from(HostId::PER_WORKER) + index);
         hosts.extend(emptiest.map(|partition| HostSpec { id, partition }));
     }
     Ok(hosts)

@@ -30,7 +30,6 @@ use serde_json::{Value, json};
 
 pub use self::claim::{LOCAL_MACHINE, claim};
 pub use self::file::{ClusterFile, MachineEntry};
-pub use self::layout::worker_of;
 pub use self::ports::Ports;
 pub use self::replacement::Replacement;
 pub use self::secrets::{OPERATOR_KEY_FILE, Secrets, authority_in, seal_key_in};

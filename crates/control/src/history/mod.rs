@@ -3,11 +3,11 @@
 //! History goes by a function's name, and outlives the function.
 
 pub mod cloudwatch;
-mod lease_ages;
 mod math;
 mod metric;
 mod metric_data;
 mod protocol;
+mod workers;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -19,7 +19,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use usage::{Counts, Periods, Scope, Summaries};
 
-pub use self::lease_ages::lease_ages;
+pub use self::workers::{lease_ages, worker_names};
 use crate::Routes;
 use crate::caller::{Caller, Operator};
 use crate::error::{Error, Result, unavailable};

@@ -196,6 +196,20 @@ fn a_snapshot_outlasts_a_torn_write_of_either_of_its_files() {
     }
 }
 
+#[test]
+fn a_damaged_spool_leaves_the_snapshots_their_counts() {
+    let (folder, mut unsent) = (tempfile::tempdir().unwrap(), Unsent::default());
+    let path = folder.path().join("spool");
+    count_run(&mut unsent, &Numbering::random());
+    unsent.write(&path).unwrap();
+    spoil(&path, |length| length / 2);
+    assert!(Unsent::read(&path).is_err());
+
+    crate::spool::write_snapshot(&path, Some(unsent.contents())).unwrap();
+
+    assert_eq!(Unsent::read(&path).unwrap().rows(), 1);
+}
+
 fn count_run(unsent: &mut Unsent, numbering: &Numbering) {
     Worker::new().ship_one_run().0.remove(0).rows.into_iter().for_each(|(row, proof)| unsent.add(row, proof));
     unsent.number_pending(numbering);

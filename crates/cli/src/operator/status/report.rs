@@ -8,7 +8,6 @@ use protocol::{Condition, HostStatus, PartitionStatus};
 use serde::Deserialize;
 
 use super::{BusyTenant, HostRow, PartitionRow};
-use crate::plan::worker_of;
 
 #[derive(Deserialize)]
 pub struct Report {
@@ -65,7 +64,7 @@ impl Report {
         for partition in &self.partitions {
             for &id in partition.roster.difference(&known) {
                 let spec = HostSpec { id, partition: partition.id };
-                rows.push(self.host_row(spec, &worker_of(id), reported.get(&id).copied()));
+                rows.push(self.host_row(spec, &id.worker_name(), reported.get(&id).copied()));
             }
         }
         rows

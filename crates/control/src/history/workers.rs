@@ -1,9 +1,10 @@
-//! Asks the owners when each worker last got a lease, and so may have counts that it has not sent.
+//! Which workers there are, and when each last got a lease and so may have counts that it has not sent.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use catalog::Mirror;
 use model::{Role, Topology};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
@@ -13,16 +14,24 @@ use crate::owners::Owners;
 /// While a worker is silent every read of history needs the answer, so one is used for this long.
 const REUSE_FOR: Duration = Duration::from_secs(5);
 
-pub fn lease_ages(owners: Owners, topology: &Topology) -> usage::LeaseAges {
-    let hosts = topology
-        .with_role(Role::Worker)
-        .flat_map(|node| node.hosts.iter().map(|it| (it.id, node.name.clone())));
+/// A worker is added without a restart of this node, so the topology may lack it. But it gets no lease until it is on a roster.
+pub fn worker_names(mirror: Mirror, topology: &Topology) -> usage::WorkerNames {
+    let listed = BTreeSet::from_iter(topology.with_role(Role::Worker).map(|node| node.name.clone()));
+    Box::new(move || {
+        let (catalog, mut names) = (mirror.catalog(), listed.clone());
+        let hosts = catalog.cells.values().flat_map(|stored| &stored.cell.roster);
+        names.extend(hosts.map(|host| host.worker_name()));
+        names.into_iter().collect()
+    })
+}
+
+pub fn lease_ages(owners: Owners) -> usage::LeaseAges {
     let last = Mutex::new(None::<(Instant, BTreeMap<String, Duration>)>);
-    let shared = Arc::new((owners, BTreeMap::from_iter(hosts), last));
+    let shared = Arc::new((owners, last));
     Box::new(move || {
         let shared = shared.clone();
         Box::pin(async move {
-            let (owners, worker_of, last) = &*shared;
+            let (owners, last) = &*shared;
             let mut last = last.lock().await;
             let (asked, ages) = match last.take().filter(|(asked, _)| asked.elapsed() < REUSE_FOR) {
                 Some(recent) => last.insert(recent),
@@ -30,8 +39,8 @@ pub fn lease_ages(owners: Owners, topology: &Topology) -> usage::LeaseAges {
                     let mut ages = BTreeMap::new();
                     let partitions = owners.status().await.into_iter().flat_map(|(_, partitions)| partitions);
                     for host in partitions.flat_map(|partition| partition.hosts) {
-                        if let Some((worker, age)) = worker_of.get(&host.host).zip(host.since_last_lease) {
-                            ages.entry(worker.clone())
+                        if let Some(age) = host.since_last_lease {
+                            ages.entry(host.host.worker_name())
                                 .and_modify(|least| *least = age.min(*least))
                                 .or_insert(age);
                         }

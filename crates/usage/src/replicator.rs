@@ -1,0 +1,108 @@
+//! Keeps a [replica](crate::replica) of a worker's unsent counts on one control node.
+
+use std::cell::RefCell;
+use std::net::SocketAddr;
+
+use anyhow::Result;
+use bytes::Bytes;
+use model::{NodeConfig, Role};
+use rand::seq::SliceRandom;
+use tokio::time::{Instant, sleep, timeout};
+use wire::Identity;
+
+use crate::messages::{Replicated, Replication, Serials};
+use crate::outbox::Outbox;
+use crate::reporter::LIMITS;
+use crate::table::encode;
+use crate::tuning::*;
+
+pub struct Replicator {
+    identity: Identity,
+    /// In order of preference.
+    controls: Vec<(Distance, SocketAddr)>,
+}
+
+/// A replica that is further from its worker survives more faults.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Distance {
+    OtherZone,
+    OtherMachine,
+    SameMachine,
+}
+
+impl Replicator {
+    pub fn new(config: &NodeConfig) -> Result<Self> {
+        let distance = |node: &model::Node| match node {
+            _ if node.zone != config.node.zone => Distance::OtherZone,
+            _ if node.machine != config.node.machine => Distance::OtherMachine,
+            _ => Distance::SameMachine,
+        };
+        let controls = config.topology.with_role(Role::Control);
+        let mut controls = Vec::from_iter(controls.map(|node| (distance(node), node.address)));
+        controls.shuffle(&mut rand::rng());
+        controls.sort_by_key(|(distance, _)| *distance);
+        Ok(Self { identity: Identity::load(config)?, controls })
+    }
+
+    /// Runs until it is dropped.
+    pub async fn run(self, outbox: &RefCell<Outbox>) {
+        while wire::cluster_version() < REPLICAS_SINCE {
+            sleep(REPLICATION_INTERVAL).await;
+        }
+        loop {
+            for &(distance, address) in &self.controls {
+                let is_second_best = distance > self.controls[0].0;
+                let until = is_second_best.then(|| Instant::now() + SECOND_BEST_REPLICA_TIME);
+                let outcome = self.replicate(outbox, address, until).await;
+                outbox.borrow_mut().unsent.parts.close();
+                if outcome.is_ok() {
+                    break;
+                }
+            }
+            sleep(REPLICA_REDIAL_INTERVAL).await;
+        }
+    }
+
+    /// Returns when the link fails, or else at `until`.
+    async fn replicate(
+        &self,
+        outbox: &RefCell<Outbox>,
+        address: SocketAddr,
+        until: Option<Instant>,
+    ) -> Result<()> {
+        let stream = wire::connect_for_usage_replica(&self.identity, address).await?;
+        let (sender, mut receiver) = wire::link::<Replication, Replicated>(stream, LIMITS);
+        let (mut through, mut last_stored_until, mut held_bytes) = (Serials::default(), None, 0);
+        while until.is_none_or(|until| Instant::now() < until) {
+            // Listening meanwhile notices the link's end while the worker is idle.
+            if let Ok(unasked) = timeout(REPLICATION_INTERVAL, receiver.recv()).await {
+                unasked?;
+            }
+            let began_s = wire::unix_ms() as f64 / 1000.0;
+            let (batches, stored_until, is_complete) = {
+                let outbox = &mut *outbox.borrow_mut();
+                outbox.collect();
+                let Outbox { unsent, numbering, .. } = outbox;
+                let has_room = held_bytes < REPLICA_BYTES && unsent.rows() <= MAX_REPLICATED_ROWS;
+                let batches =
+                    if has_room { unsent.next_to_replicate(numbering, &mut through) } else { Vec::new() };
+                let rows: usize = batches.iter().map(|batch| batch.rows.len()).sum();
+                let encoded = (!batches.is_empty()).then(|| sender.version().scope(|| encode(&batches)));
+                (
+                    Bytes::from(encoded.unwrap_or_default()),
+                    unsent.stored_until(numbering),
+                    has_room && rows < SHIPMENT_ROWS,
+                )
+            };
+            if last_stored_until.replace(stored_until) != Some(stored_until) || !batches.is_empty() {
+                sender.send(&Replication { stored_until, through, batches });
+                held_bytes = timeout(SHIPMENT_TIMEOUT, receiver.recv()).await??.held_bytes as usize;
+                outbox.borrow_mut().unsent.parts.acknowledge(&through);
+            }
+            if is_complete {
+                metrics::gauge!("lanternfish_usage_replicated_until_seconds").set(began_s);
+            }
+        }
+        Ok(())
+    }
+}
