@@ -4,8 +4,9 @@ import json
 import shutil
 import zipfile
 
+import pytest
 from harness import Caller, eventually, returning
-from harness.bucket import stored_zips
+from harness.bucket import bucket_down, stored_zips
 from harness.etcd import SMALL
 from test_backup import KEYS, back_up_and_stop, follow, restore_in_place
 
@@ -65,6 +66,28 @@ def test_an_etcd_that_replaces_a_lost_one_collects_only_its_own_code(own_cluster
 
     eventually(lambda: stored_zips(cluster) <= inherited)
     assert stored_zips(cluster) == inherited != set()
+
+
+@pytest.mark.parametrize("damage", [b"", b'{"LFAK0000000000000000":1}'], ids=["emptied", "garbled"])
+def test_a_revocation_that_waits_for_the_bucket_outlasts_a_kill_and_a_damaged_file(
+    own_cluster, tmp_path, damage
+):
+    cluster = own_cluster(*SMALL)
+    tenant = cluster.new_tenant()
+    leaked = tenant.http("POST", KEYS).json()["access_key_id"]
+    cluster.cli("backup", tmp_path / "backup")
+
+    with bucket_down(cluster):
+        assert tenant.http("DELETE", f"{KEYS}/{leaked}").status == 204
+        controls = cluster.kill_all("control")
+        for node in controls:
+            cluster.cli("node", "stop", node["name"])
+    for file in cluster.dir.glob("data/control-*/unrecorded-revocations"):
+        file.write_bytes(damage)
+    for node in controls:
+        cluster.cli("node", "start", node["name"])
+
+    eventually(lambda: list(cluster.dir.glob(f"data/bucket/revoked-keys/{leaked}*")))
 
 
 def test_a_key_that_was_revoked_after_the_backup_stays_revoked(own_cluster, tmp_path):

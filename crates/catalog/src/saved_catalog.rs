@@ -4,9 +4,7 @@
 //! URL that is found in it (rule 9).
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io::Write;
-use std::path::Path;
+use std::fs;
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
@@ -136,7 +134,7 @@ pub(crate) fn keep(config: &NodeConfig, mirror: Mirror) -> Result<()> {
         if catalog.revision > revision {
             let json = serde_json::to_vec(&Saved::of(&catalog)).expect("it is JSON");
             if json != written
-                && let Err(error) = write(&path, &seal.seal(FILE, json.clone()))
+                && let Err(error) = durable::replace(&path, &seal.seal(FILE, json.clone()))
             {
                 tracing::warn!("can't save the catalog for a start without etcd: {error}");
                 return Duration::from_secs(60);
@@ -151,12 +149,4 @@ pub(crate) fn keep(config: &NodeConfig, mirror: Mirror) -> Result<()> {
         }
     })?;
     Ok(())
-}
-
-fn write(path: &Path, sealed: &[u8]) -> std::io::Result<()> {
-    let partial = path.with_extension("new");
-    let mut file = File::create(&partial)?;
-    file.write_all(sealed)?;
-    file.sync_all()?;
-    fs::rename(partial, path)
 }

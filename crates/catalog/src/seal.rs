@@ -18,7 +18,8 @@ pub fn create_seal_key(folder: &Path) -> Result<()> {
     let created = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&path);
     let mut file = created.with_context(|| format!("creating {}", path.display()))?;
     writeln!(file, "{}", hex::encode(rand::random::<[u8; 32]>()))?;
-    Ok(file.sync_all()?)
+    file.sync_all()?;
+    Ok(durable::sync_name(&path)?)
 }
 
 /// AES-256-GCM with random nonces. A value opens only under the etcd key that it was sealed for,

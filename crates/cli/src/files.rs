@@ -1,7 +1,6 @@
 //! Files that are never seen half written, and errors that name them.
 
 use std::fs::{self, DirBuilder, File, OpenOptions, Permissions};
-use std::io::Write;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
@@ -19,11 +18,7 @@ pub fn replace(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
     let write = || -> Result<()> {
         let folder = path.parent().context("it has no folder")?;
         fs::create_dir_all(folder)?;
-        let mut draft = tempfile::NamedTempFile::new_in(folder)?;
-        draft.write_all(contents.as_ref())?;
-        draft.as_file().sync_all()?;
-        draft.persist(path)?;
-        Ok(File::open(folder)?.sync_all()?)
+        Ok(durable::replace_shared(path, contents.as_ref())?)
     };
     write().with_context(|| format!("writing {}", path.display()))
 }

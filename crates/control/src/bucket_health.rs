@@ -19,7 +19,7 @@ pub struct BucketHealth {
 }
 
 impl BucketHealth {
-    /// Probes the bucket, checks and collects code, and records revoked keys and retentions from now on.
+    /// Probes the bucket, checks and collects code, and records retentions from now on.
     pub async fn watch(
         config: &NodeConfig,
         bucket: Bucket,
@@ -28,12 +28,6 @@ impl BucketHealth {
     ) -> anyhow::Result<Self> {
         let seal = catalog::seal::Seal::load(&config.credentials_dir)?;
         tokio::spawn(blobs::backup::retentions::keep_recording(bucket.clone(), seal, mirror.clone()));
-        tokio::spawn(blobs::backup::revocations::keep_recording(
-            bucket.clone(),
-            catalog::Etcd::connect(config).await?,
-            mirror.clone(),
-            config.data_dir.clone(),
-        ));
         blobs::scrub::start(bucket.clone(), mirror.clone(), &config.settings);
         let missing_code = blobs::collection::start(bucket.clone(), mirror, is_migrated, &config.settings);
         let (location, node) = (bucket.location().to_owned(), config.node.name.clone());

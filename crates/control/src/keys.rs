@@ -198,8 +198,13 @@ async fn revoke(holder: Holder, Path(id): Path<String>) -> Result<StatusCode> {
             }
             tenant.confirm_all().await
         };
-        confirm
-            .await
+        let on_disk = async {
+            if let Ok((revision, ())) = &revoked {
+                holder.control.revocations.until_kept(*revision).await;
+            }
+        };
+        let (confirmed, ()) = tokio::join!(confirm, on_disk);
+        confirmed
             .map_err(|cause| unavailable("The key is gone, but invokes may not see that yet", &cause))?;
     }
     if holder.tenant.is_none() && is_gone {

@@ -39,6 +39,7 @@ use axum::extract::{MatchedPath, Request};
 use axum::middleware::{self, Next};
 use axum::response::Response;
 use blobs::CodeStore;
+use blobs::backup::revocations::Revocations;
 use catalog::{Change, Etcd, Mirror};
 use event_log::Bus;
 use function_logs::LogService;
@@ -92,6 +93,8 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
     let lease_ages = history::lease_ages(owners.clone());
     let usage = UsageService::start(&config, bucket.clone(), clock, mirror.clone(), workers, lease_ages)?;
     let is_migrated = blobs::migration::start(&config, code.clone(), mirror.clone())?;
+    let revocations =
+        Revocations::start(bucket.clone(), Etcd::connect(&config).await?, &mirror, &config.data_dir);
     let control = Arc::new(Control {
         quotas: Arc::new(quotas::Quotas::new(config.settings.clone(), bucket.clone())),
         bucket_health: bucket_health::BucketHealth::watch(
@@ -101,6 +104,7 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
             is_migrated,
         )
         .await?,
+        revocations,
         owners,
         code,
         logs: logs.clone(),
@@ -184,6 +188,7 @@ struct Control {
     mirror: Mirror,
     code: CodeStore,
     bucket_health: bucket_health::BucketHealth,
+    revocations: Revocations,
     logs: LogService,
     usage: UsageService,
     log_retention_hours: u32,

@@ -3,7 +3,6 @@
 
 use std::collections::HashSet;
 use std::fs::{self, File};
-use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -93,7 +92,6 @@ impl LogBackup {
             let lost = lost.filter(|gap| gap.start > chain.floor || gap.end > self.storage.horizon());
             left_out.extend(lost.map(|gap| format!("{}/{}", shard.segments(), gap.end)));
         }
-        File::open(&self.folder)?.sync_all()?;
         Ok((SavedLogs { chains, is_short: !left_out.is_empty() }, left_out))
     }
 
@@ -132,10 +130,7 @@ impl LogBackup {
         }
         let whole = self.storage.fetch_whole(segment).await?;
         whole.check(seal)?;
-        let mut draft = tempfile::NamedTempFile::new_in(&self.folder)?;
-        draft.write_all(&whole.bytes)?;
-        draft.as_file().sync_all()?;
-        draft.persist(&path)?;
+        durable::replace_shared(&path, &whole.bytes)?;
         ensure!(self.read(segment)?.bytes == whole.bytes, "{} differs from what was written", path.display());
         Ok(())
     }

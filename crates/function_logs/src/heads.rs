@@ -245,8 +245,10 @@ impl Heads {
             let contents = self.encode(&heads);
             let save = move || {
                 // It is overwritten in place, so a full disk can't fail this.
-                let mut file = File::options().write(true).create(true).truncate(false).open(file)?;
-                file.write_all(&contents).and_then(|()| file.sync_data())
+                let Ok(mut existing) = File::options().write(true).open(&file) else {
+                    return durable::replace(&file, &contents);
+                };
+                existing.write_all(&contents).and_then(|()| existing.sync_data())
             };
             if heads != [Head::default(); SHARDS]
                 && let Ok(Err(error)) = spawn_blocking(save).await

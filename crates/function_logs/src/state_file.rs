@@ -1,7 +1,6 @@
 //! A small file that is replaced whole, and outlasts a loss of power.
 
-use std::fs::{self, File};
-use std::io::Write;
+use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -31,16 +30,12 @@ impl StateFile {
     /// Writes only if the value has changed. A failure is reported, and the next call tries again.
     pub async fn save<T: Serialize>(&self, value: impl FnOnce() -> T) {
         let mut saved = self.saved.clone().lock_owned().await;
-        let (encoded, path, draft) = (encode(&value()), self.path.clone(), self.path.with_extension("new"));
+        let (encoded, path) = (encode(&value()), self.path.clone());
         if encoded == *saved {
             return;
         }
         let write = move || {
-            let mut file = File::create(&draft)?;
-            file.write_all(&[&checksum(&encoded), &encoded[..]].concat())?;
-            file.sync_data()?;
-            fs::rename(draft, &path)?;
-            File::open(path.with_file_name("."))?.sync_all().map(|()| *saved = encoded)
+            durable::replace(&path, &[&checksum(&encoded), &encoded[..]].concat()).map(|()| *saved = encoded)
         };
         if let Ok(Err(error)) = spawn_blocking(write).await {
             report_failure("store_logs", "disk", &error.into());

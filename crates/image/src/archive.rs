@@ -44,7 +44,5 @@ pub fn write_file(path: &Path, fill: impl FnOnce(&File) -> Result<()>) -> Result
     let draft = NamedTempFile::new_in(path.parent().context("a file is in a folder")?)?;
     fill(draft.as_file())?;
     draft.as_file().set_permissions(Permissions::from_mode(0o644))?;
-    draft.as_file().sync_all()?;
-    draft.persist(path)?;
-    Ok(())
+    Ok(durable::persist(draft, path)?)
 }

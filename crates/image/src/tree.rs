@@ -62,7 +62,7 @@ pub fn create(root: &Path, fill: impl FnOnce(&Path) -> Result<()>) -> Result<()>
         }
         open_to_all(&draft)?;
         rustix::fs::syncfs(File::open(&draft)?)?;
-        Ok(fs::rename(&draft, root)?)
+        Ok(durable::rename(&draft, root)?)
     };
     create().inspect_err(|_| _ = fs::remove_dir_all(&draft))
 }

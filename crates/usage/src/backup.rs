@@ -2,7 +2,6 @@
 //! that backups share, sealed as in the bucket.
 
 use std::fs::{self, File};
-use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -204,11 +203,7 @@ impl HistoryBackup {
     }
 
     fn write(&self, whole: &WholeTable) -> Result<()> {
-        let mut draft = tempfile::NamedTempFile::new_in(&self.folder)?;
-        draft.write_all(&whole.contents)?;
-        draft.as_file().sync_all()?;
-        draft.persist(self.path_of(whole.table))?;
-        File::open(&self.folder)?.sync_all()?;
+        durable::replace_shared(&self.path_of(whole.table), &whole.contents)?;
         self.read(whole.table, &self.store.seal).map(drop)
     }
 

@@ -90,7 +90,10 @@ impl Numbering {
 
 impl Unsent {
     pub fn is_empty(&self) -> bool {
-        self.shipment.0.is_empty() && self.pending.is_empty() && self.backlog.shipments.is_empty() && self.parts.is_empty()
+        self.shipment.0.is_empty()
+            && self.pending.is_empty()
+            && self.backlog.shipments.is_empty()
+            && self.parts.is_empty()
     }
 
     /// Those that never change again.
@@ -227,7 +230,7 @@ impl Unsent {
         // A whole draft is newer than the file: its writer was killed while it waited for the disk.
         let mut newest = match Self::read_file(&draft_of(path)) {
             Ok(draft) if !draft.is_empty() => {
-                let renamed = fs::rename(draft_of(path), path).map_err(anyhow::Error::from);
+                let renamed = durable::rename(&draft_of(path), path).map_err(anyhow::Error::from);
                 _ = renamed.inspect_err(|error| report_failure("store_usage", "disk", error));
                 Ok(draft)
             }
@@ -286,8 +289,7 @@ impl Unsent {
         file.write_all(&contents)?;
         file.set_len(contents.len() as u64)?;
         file.sync_all()?;
-        fs::rename(draft, path)?;
-        sync_folder(path)
+        Ok(durable::rename(&draft, path)?)
     }
 
     pub fn contents(&mut self) -> Vec<u8> {
@@ -306,8 +308,10 @@ impl Unsent {
 /// Keeps [`Unsent::contents`] for after a kill or a loss of power, or with `None` removes them. All their counts must have IDs, since they may be
 /// sent before the snapshot is replaced.
 pub fn write_snapshot(path: &Path, contents: Option<Vec<u8>>) -> Result<()> {
-    let write =
-        |path: &PathBuf| contents.as_ref().map_or_else(|| remove_file(path), |it| overwrite(path, it));
+    let write = |path: &PathBuf| match &contents {
+        Some(contents) => overwrite(path, contents),
+        None => Ok(durable::remove(path)?),
+    };
     snapshots_of(path).iter().try_for_each(write)
 }
 
@@ -317,7 +321,10 @@ fn overwrite(path: &Path, contents: &[u8]) -> Result<()> {
     file.write_all(contents)?;
     file.set_len(contents.len() as u64)?;
     file.sync_data()?;
-    if is_new { sync_folder(path) } else { Ok(()) }
+    if is_new {
+        durable::sync_name(path)?;
+    }
+    Ok(())
 }
 
 /// They are written in turn, so one is always whole.
@@ -383,17 +390,6 @@ fn draft_of(path: &Path) -> PathBuf {
 }
 
 pub fn remove(path: &Path) -> Result<()> {
-    remove_file(&draft_of(path))?;
-    remove_file(path)
-}
-
-fn remove_file(path: &Path) -> Result<()> {
-    match fs::remove_file(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-        removed => removed.map_err(Into::into).and_then(|()| sync_folder(path)),
-    }
-}
-
-fn sync_folder(file: &Path) -> Result<()> {
-    Ok(File::open(file.parent().context("the file has no folder")?)?.sync_all()?)
+    durable::remove(&draft_of(path))?;
+    Ok(durable::remove(path)?)
 }

@@ -1,8 +1,7 @@
 //! The cluster's certificate authority.
 
-use std::fs::{DirBuilder, OpenOptions};
-use std::io::Write;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::fs::DirBuilder;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
@@ -116,7 +115,7 @@ impl Authority {
     /// Goes on to the next stage. Replacing [`AUTHORITY_FILE`] is what does so, and so a crash leaves one stage or the other.
     pub fn advance(self) -> anyhow::Result<Self> {
         let (dir, mut certificates) = (&self.dir, self.certificates.clone());
-        let forget_old_key = || std::fs::rename(dir.join(self.key_file), dir.join(AUTHORITY_KEY_FILE));
+        let forget_old_key = || durable::rename(&dir.join(self.key_file), &dir.join(AUTHORITY_KEY_FILE));
         match self.rotation() {
             Rotation::Settled => {
                 forget_old_key()?;
@@ -180,12 +179,7 @@ fn create_authority(dir: &Path, key_file: &str) -> anyhow::Result<String> {
 fn write_private(dir: &Path, name: &str, contents: &str) -> anyhow::Result<()> {
     let write = || {
         DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
-        let draft = dir.join(format!("{name}.new"));
-        let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
-        file.write_all(contents.as_bytes())?;
-        file.sync_all()?;
-        std::fs::rename(draft, dir.join(name))?;
-        std::fs::File::open(dir)?.sync_all()
+        durable::replace(&dir.join(name), contents.as_bytes())
     };
     write().with_context(|| format!("writing {}", dir.join(name).display()))
 }

@@ -2,7 +2,6 @@
 
 use std::collections::HashSet;
 use std::fs::{self, DirBuilder, File};
-use std::io::Write;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::time::SystemTime;
@@ -27,6 +26,7 @@ impl CodeFolder {
     /// lost. The others get a new time of modification, so a file that is older than the oldest backup is needed by none.
     pub(super) async fn fill(&self, store: &CodeStore, blobs: HashSet<Code>) -> Result<(usize, Vec<Code>)> {
         DirBuilder::new().recursive(true).mode(0o700).create(&self.0)?;
+        durable::sync_name(&self.0)?;
         let mut blobs = Vec::from_iter(blobs);
         // The new ones go first, since the bucket keeps them for only so long once they are unused.
         blobs.sort_by_cached_key(|code| self.has(*code));
@@ -51,7 +51,6 @@ impl CodeFolder {
         };
         let copied: Vec<_> =
             stream::iter(blobs).map(keep).buffer_unordered(BLOBS_AT_ONCE).try_collect().await?;
-        File::open(&self.0)?.sync_all()?;
         Ok((copied.iter().map(|it| it.0).sum(), copied.iter().filter_map(|it| it.1).collect()))
     }
 
@@ -67,11 +66,7 @@ impl CodeFolder {
     }
 
     fn write(&self, code: Code, zip: &[u8]) -> Result<()> {
-        let mut draft = tempfile::NamedTempFile::new_in(&self.0)?;
-        draft.write_all(&encrypted::seal(code, zip))?;
-        draft.as_file().sync_all()?;
-        draft.persist(self.path_of(code))?;
-        Ok(())
+        Ok(durable::replace_shared(&self.path_of(code), &encrypted::seal(code, zip))?)
     }
 
     fn path_of(&self, code: Code) -> PathBuf {

@@ -60,8 +60,7 @@ impl Backup {
             events = Some(added.context("copying events, which --without-events leaves out")?);
         }
         blobs::backup::verify(&config, BufReader::new(draft.reopen()?)).context("reading the backup back")?;
-        draft.persist(&path)?;
-        File::open(folder)?.sync_all()?;
+        durable::persist(draft, &path)?;
         say!("Saved {} to {}.", contents(&saved), self.file.display());
         for key in left_out {
             say!(

@@ -1,6 +1,6 @@
 //! What a stopped member's disk holds, read without starting etcd on it.
 
-use std::io::{Read, Write};
+use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 use std::{fmt, fs, io};
@@ -152,16 +152,12 @@ pub fn forget_join(data_dir: &Path) -> io::Result<()> {
 
 /// Durably, and all of it or none.
 pub fn write(data_dir: &Path, name: &str, contents: &[u8]) -> io::Result<()> {
-    let mut draft = tempfile::NamedTempFile::new_in(data_dir)?;
-    draft.write_all(contents)?;
-    draft.as_file().sync_all()?;
-    draft.persist(data_dir.join(name))?;
-    fs::File::open(data_dir)?.sync_all()
+    durable::replace_shared(&data_dir.join(name), contents)
 }
 
 /// Durably.
 pub fn remove(data_dir: &Path, name: &str) -> io::Result<()> {
-    unless_absent(fs::remove_file(data_dir.join(name)).and_then(|()| fs::File::open(data_dir)?.sync_all()))
+    durable::remove(&data_dir.join(name))
 }
 
 fn unless_absent(done: io::Result<()>) -> io::Result<()> {
@@ -176,7 +172,7 @@ pub fn wipe(data_dir: &Path) -> io::Result<()> {
     let disowned = data_dir.join("disowned");
     unless_absent(fs::remove_dir_all(&disowned))?;
     unless_absent(fs::rename(member_dir(data_dir), &disowned))?;
-    fs::File::open(data_dir)?.sync_all()?;
+    durable::sync_name(&disowned)?;
     unless_absent(fs::remove_dir_all(disowned))
 }
 
