@@ -21,5 +21,5 @@ pub mod versions;
 pub use change::Change;
 pub use etcd::Etcd;
 pub use flagged::FlaggedTenants;
-pub use mirror::Mirror;
+pub use mirror::{Mirror, unreadable_record};
 pub use seal::{SEAL_KEY_FILE, create_seal_key};

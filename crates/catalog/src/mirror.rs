@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::convert::Infallible;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -26,7 +26,27 @@ const CATCH_UP_WITHIN: Duration = Duration::from_secs(4);
 const RESUME_AFTER: Duration = Duration::from_secs(5);
 /// An owner that has not shown a snapshot to be current by then may be gone, so etcd is asked as well.
 const OWNERS_HEAD_START: Duration = Duration::from_millis(50);
+/// While a record can't be read, the whole catalog is read this often, to find that it has been replaced.
+const RELOAD_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_WAITING: usize = 4096;
+
+/// Why this process's catalog has stopped at an old revision, if a record is the reason.
+static UNREADABLE: Mutex<Option<String>> = Mutex::new(None);
+
+/// A mirror can't pass a record that it can't decode. Until the record is replaced or deleted, this names it.
+pub fn unreadable_record() -> Option<String> {
+    UNREADABLE.lock().expect("nothing panics while it is held").clone()
+}
+
+fn set_unreadable(error: Option<&anyhow::Error>) {
+    let reason = error.map(|error| format!("its catalog is stuck at a record that it can't read: {error:#}"));
+    metrics::gauge!("lanternfish_catalog_unreadable").set(u8::from(reason.is_some()));
+    let mut known = UNREADABLE.lock().expect("nothing panics while it is held");
+    if let Some(reason) = reason.as_ref().filter(|_| *known != reason) {
+        tracing::error!("{reason}");
+    }
+    *known = reason;
+}
 
 /// Each snapshot is etcd as it was at one revision, and later than the one before. While etcd is
 /// down, the last one stays. A thread of its own does the work, and ends with the last clone.
@@ -211,6 +231,14 @@ struct Follower {
     tip: RefCell<Tip>,
 }
 
+enum WatchEnd {
+    /// The member has dropped the revisions before `oldest`.
+    Compacted {
+        oldest: Revision,
+    },
+    Unreadable(anyhow::Error),
+}
+
 impl Follower {
     /// Reads the revision for those who ask, and regularly if nobody does. Ends with the last mirror.
     async fn probe(&self, mut asked: mpsc::Receiver<oneshot::Sender<Revision>>, reach: watch::Sender<bool>) {
@@ -240,15 +268,17 @@ impl Follower {
             return error;
         }
         loop {
-            select_all((0..self.etcd.size()).map(|member| Box::pin(self.watch_until_compacted(member))))
-                .await;
-            if let Err(error) = self.load().await {
-                tracing::warn!("can't load the catalog again: {error:#}");
-                sleep(STALL).await;
+            select_all((0..self.etcd.size()).map(|member| Box::pin(self.watch_until_reload(member)))).await;
+            self.unconfirmed.borrow_mut().iter_mut().for_each(VecDeque::clear);
+            while let Err(error) = self.load().await {
+                set_unreadable(Some(&error));
+                sleep(RELOAD_INTERVAL).await;
             }
+            set_unreadable(None);
         }
     }
 
+    /// Waits for etcd, and fails only for a record that can't be read.
     async fn load(&self) -> Result<()> {
         loop {
             let (mut catalog, mut applied) = (Catalog::default(), Ok(()));
@@ -266,15 +296,17 @@ impl Follower {
         }
     }
 
-    /// Returns when the member no longer has the last transaction that the catalog has.
-    async fn watch_until_compacted(&self, member: usize) {
+    /// Returns when watching can't bring the catalog up to date: the member no longer has the catalog's last transaction, or
+    /// the next one can't be read.
+    async fn watch_until_reload(&self, member: usize) {
         let mut has_complained = false;
         loop {
             let watched = self.watch(member, &mut has_complained).await;
             self.unconfirmed.borrow_mut()[member].clear();
             match watched {
-                Ok(oldest) if oldest > self.revision() => return,
-                Ok(_) => {}
+                Ok(WatchEnd::Compacted { oldest }) if oldest > self.revision() => return,
+                Ok(WatchEnd::Compacted { .. }) => {}
+                Ok(WatchEnd::Unreadable(error)) => return set_unreadable(Some(&error)),
                 Err(error) => {
                     if !std::mem::replace(&mut has_complained, true) {
                         tracing::warn!(member, "lost the watch on an etcd member: {error:#}");
@@ -287,8 +319,7 @@ impl Follower {
     }
 
     /// Watches all keys, ours or not, so that every revision arrives and a stall can't pass for quiet.
-    /// After a compaction it returns the oldest revision that the member still has.
-    async fn watch(&self, member: usize, has_complained: &mut bool) -> Result<Revision> {
+    async fn watch(&self, member: usize, has_complained: &mut bool) -> Result<WatchEnd> {
         let mut sent = self.revision();
         let options = WatchOptions::new().with_all_keys().with_start_revision(sent.0);
         let mut client = self.etcd.watcher(member);
@@ -300,7 +331,7 @@ impl Follower {
                 Err(stalled) = self.stall(sent) => return Err(stalled),
             };
             if response.compact_revision() > 0 {
-                return Ok(Revision(response.compact_revision()));
+                return Ok(WatchEnd::Compacted { oldest: Revision(response.compact_revision()) });
             }
             ensure!(!response.canceled(), "cancelled: {}", response.cancel_reason());
             // etcd never splits a transaction between two responses.
@@ -313,7 +344,9 @@ impl Follower {
                 }
                 self.unconfirmed.borrow_mut()[member].push_back(transaction);
             }
-            self.apply_confirmed()?;
+            if let Err(error) = self.apply_confirmed() {
+                return Ok(WatchEnd::Unreadable(error));
+            }
             // Reading no further until then bounds what is held for one member.
             let mut catalog = self.publisher.subscribe();
             let confirmed =
@@ -377,8 +410,10 @@ impl Follower {
             return Ok(());
         };
         match group {
-            Some(group) => layout::set_versions(catalog, key, group?)
-                .with_context(|| format!("{key} has no function"))?,
+            Some(group) => {
+                layout::set_versions(catalog, key, group.with_context(|| format!("reading {key}"))?)
+                    .with_context(|| format!("{key} has no function"))?
+            }
             None => layout::put(catalog, &self.etcd.seal, record)?,
         }
         if let Key::Function(tenant, name) = key

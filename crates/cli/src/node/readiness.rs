@@ -1,10 +1,14 @@
-//! A node is ready only while it is linked to the peers that its work needs.
+//! A node is ready only while it is linked to the peers that its work needs, and can read the catalog.
 
 use model::{Role, Topology};
 use wire::PeerLinks;
 
-/// Why the node is not ready, if its links are the reason.
-pub fn missing_links(role: Role, topology: &Topology) -> Option<String> {
+/// Why a node that has started is not ready.
+pub fn obstacle(role: Role, topology: &Topology) -> Option<String> {
+    catalog::unreadable_record().or_else(|| missing_links(role, topology))
+}
+
+fn missing_links(role: Role, topology: &Topology) -> Option<String> {
     // A placement node needs only etcd, so no two roles wait for one another.
     let needed: &[Role] = match role {
         Role::Frontend | Role::Dispatcher => &[Role::Placement, Role::Worker],

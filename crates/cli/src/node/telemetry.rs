@@ -58,10 +58,7 @@ pub fn serve_metrics(NodeConfig { node, data_dir, topology, .. }: &NodeConfig) -
     let routes = Router::new()
         .route("/metrics", get(scrape))
         .route("/health", get(async || "alive\n"))
-        .route(
-            "/ready",
-            get(async move |state| (name, ready(state, readiness::missing_links(role, &topology)))),
-        )
+        .route("/ready", get(async move |state| (name, ready(state, readiness::obstacle(role, &topology)))))
         .route("/version", get(async || Json(NodeVersion::of_this_node())))
         .with_state(recorder.clone());
     let data_dir = data_dir.clone();
@@ -79,9 +76,9 @@ async fn scrape(State(recorder): State<PrometheusHandle>) -> String {
     recorder.render()
 }
 
-fn ready(State(recorder): State<PrometheusHandle>, missing_links: Option<String>) -> (StatusCode, String) {
+fn ready(State(recorder): State<PrometheusHandle>, obstacle: Option<String>) -> (StatusCode, String) {
     let has_started = recorder.render().lines().any(|line| line.strip_prefix(READY_GAUGE) == Some(" 1"));
-    match (has_started, missing_links) {
+    match (has_started, obstacle) {
         (true, None) => (StatusCode::OK, "ready\n".into()),
         (true, Some(reason)) => (StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {reason}\n")),
         (false, _) => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n".into()),
