@@ -17,6 +17,7 @@ import pytest
 from harness import ROLE, SAMPLE, Tenant, at_once, eventually, refused, returning
 from harness.bucket import stored_zips
 from harness.certificates import make_certificate
+from harness.clocks import restart_with_clock
 from harness.code import go_program
 from harness.netns import in_network, private_machine, without_routes
 from harness.registry import (
@@ -455,6 +456,32 @@ def test_a_pull_outlasts_a_registrys_error_and_a_suspension(cluster, tenant, reg
     eventually(is_resumed.is_set)
 
     assert settled(tenant)["State"] == "Active"
+
+
+def test_a_node_whose_clock_is_ahead_does_not_take_over_a_pull(cluster, tenant, registry, serve):
+    layer, fetches, is_released = layer_of({"skewed": ""}), [], threading.Event()
+
+    def answer(request):
+        if describe(layer)["digest"] in request.path:
+            fetches.append(request.path)
+            is_released.wait()
+        return redirect_to(registry, request)
+
+    other = cluster.nodes("control")[-1]["name"]
+    push_static(registry, "static:skewed", layer)
+    cluster.cli("node", "stop", other)
+    try:
+        assert create(tenant, f"{serve(answer)}/static:skewed")["State"] == "Pending"
+        restart_with_clock(cluster, other, 50)
+        time.sleep(6)  # Nothing shows when it has looked for leases that have expired, as it does every 2 s.
+        is_released.set()
+
+        assert settled(tenant)["State"] == "Active"
+        assert len(fetches) == 1
+    finally:
+        is_released.set()
+        cluster.cli("node", "restart", other)
+        cluster.until_ready(other)
 
 
 def test_a_node_that_has_lost_its_lease_cannot_fail_the_pull(cluster, tenant, registry, serve):

@@ -1,13 +1,15 @@
 //! Pulls that have outlasted their calls. The node that pulls holds a lease in the version's record, so one whose node has
 //! died is taken over by another. A lease's end is also its fencing token: whoever finds a later one than it wrote has lost it.
+//!
+//! Nodes' clocks may differ by more than a lease lasts. So a lease has expired only for a node that has watched it go
+//! unrenewed for that long.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use model::{Account, ImagePull, PinnedImage, PullState, TenantId, Version, VersionId};
-use tokio::time::{sleep, timeout};
-use wire::unix_ms;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::pull::Pull;
 use super::{NotStored, failure, install};
@@ -27,8 +29,8 @@ pub(super) struct Lease {
 }
 
 impl Lease {
-    pub fn from_now() -> Self {
-        Self { until_unix_ms: unix_ms() + LEASE.as_millis() as u64 }
+    pub fn from_now(control: &Control) -> Self {
+        Self { until_unix_ms: control.store_clock.now() + LEASE.as_millis() as u64 }
     }
 
     pub fn state(self) -> PullState {
@@ -46,7 +48,8 @@ impl Lease {
 
     /// Replaces it with a new one, unless another node has.
     async fn renew(self, platform: &Caller, source: &PinnedImage) -> Result<Self> {
-        let new = Self::from_now();
+        let until_unix_ms = Self::from_now(&platform.control).until_unix_ms.max(self.until_unix_ms + 1);
+        let new = Self { until_unix_ms };
         let replace = |account: &mut Account| {
             self.check(account, source)?;
             change_waiting(account, source, |version| set_state(version, source, new.state()))
@@ -70,12 +73,19 @@ pub fn in_progress(account: &Account) -> HashMap<&PinnedImage, u64> {
 /// Runs until it is dropped.
 pub async fn take_over_expired(control: Arc<Control>) {
     let mut tenants = catalog::FlaggedTenants::new(|account| !in_progress(account).is_empty());
+    let mut first_seen = HashMap::<(TenantId, PinnedImage, u64), Instant>::new();
     loop {
         sleep(SEARCH_INTERVAL).await;
-        let catalog = control.mirror.catalog();
+        let (catalog, seen_before) = (control.mirror.catalog(), std::mem::take(&mut first_seen));
         for &tenant in tenants.in_catalog(&catalog) {
             let leases = in_progress(&catalog.accounts[&tenant]);
-            for (source, end) in leases.into_iter().filter(|(_, end)| *end < unix_ms()) {
+            for (source, end) in leases {
+                let lease = (tenant, source.clone(), end);
+                let since = seen_before.get(&lease).copied().unwrap_or_else(Instant::now);
+                first_seen.insert(lease, since);
+                if since.elapsed() < LEASE {
+                    continue;
+                }
                 let (expired, platform) =
                     (Lease { until_unix_ms: end }, Caller::for_operator(&control, tenant));
                 if let Ok(lease) = expired.renew(&platform, source).await {

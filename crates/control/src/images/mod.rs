@@ -61,7 +61,7 @@ impl NewImage {
         let manifest = manifest.context("the registry did not answer in time").flatten();
         let source =
             PinnedImage { uri: uri.into(), digest: manifest.map_err(|error| refusal(&error))?.digest };
-        Ok(Self { source, progress: Progress::NotBegun, lease: Lease::from_now() })
+        Ok(Self { source, progress: Progress::NotBegun, lease: Lease::from_now(&caller.control) })
     }
 
     /// Pulls the image and makes the edit, which calls [`Self::put_in`]. The edit is rehearsed first, so that a call that must
@@ -82,7 +82,7 @@ impl NewImage {
             Ok(pulled) => Progress::Done(pulled.map_err(|error| refusal(&error))?.into()),
             Err(_) => Progress::UnderWay(pull),
         };
-        self.lease = Lease::from_now();
+        self.lease = Lease::from_now(&caller.control);
         let saved = caller.save_or_settle(&[], |account| edit(account, &self)).await?;
         if let Progress::UnderWay(pull) = self.progress {
             tokio::spawn(background::see_through(
