@@ -131,6 +131,34 @@ def test_a_booking_in_the_file_ends_with_what_was_provisioned_before(tenant, tmp
     eventually(lambda: ready(tenant) == 1)
 
 
+@pytest.mark.parametrize("chosen", [2, 3, 5])
+def test_a_booking_in_the_file_ends_with_what_was_provisioned_during_it(tenant, tmp_path, chosen):
+    tenant.cli("init", "python", "sample", cwd=tmp_path)
+    file, live = tmp_path / "sample/lanternfish.toml", {"FunctionName": "sample", "Qualifier": "live"}
+    original = file.read_text()
+
+    def book_until(end):
+        file.write_text(
+            f"{original}\n[[booking]]\nfrom = 2020-01-01T00:00:00\nuntil = {end}\nsandboxes = 3\n"
+        )
+        tenant.cli("deploy", file.parent)
+
+    def provisioned():
+        configs = tenant.client.list_provisioned_concurrency_configs(FunctionName="sample")
+        return sum(
+            it["RequestedProvisionedConcurrentExecutions"] for it in configs["ProvisionedConcurrencyConfigs"]
+        )
+
+    book_until("2095-01-01T00:00:00")
+    assert provisioned() == 3
+    tenant.client.put_provisioned_concurrency_config(**live, ProvisionedConcurrentExecutions=chosen)
+    eventually(lambda: provisioned() == max(chosen, 3))
+
+    book_until(at(time.time() + 5)[3:-1])
+    eventually(lambda: not triggers(tenant).get("sample:live", {}).get("next_run_unix_ms"))
+    assert provisioned() == chosen
+
+
 def test_booked_seats_go_neither_to_a_booking_that_comes_at_once_nor_to_provisioning(own_cluster):
     cluster = own_cluster("--workers", 1, "--partitions", 1)
     tenants = [cluster.new_tenant(10**6) for _ in range(2)]
@@ -176,7 +204,14 @@ def test_a_booking_that_finds_no_room_at_its_start_gets_its_sandboxes_once_there
 def test_a_booking_ends_though_its_alias_has_moved_to_latest(tenant):
     scaling = registered(tenant)
     scaling.register_scalable_target(**TARGET, MinCapacity=1, MaxCapacity=1)
-    tenant.client.update_alias(FunctionName="sample", Name="live", FunctionVersion="$LATEST")
+    to_latest = partial(
+        tenant.client.update_alias, FunctionName="sample", Name="live", FunctionVersion="$LATEST"
+    )
+    with refused(400, "InvalidParameterValueException", "has provisioned concurrency"):
+        to_latest()
+    assert tenant.client.get_alias(FunctionName="sample", Name="live")["FunctionVersion"] == "1"
+    tenant.client.delete_provisioned_concurrency_config(FunctionName="sample", Qualifier="live")
+    to_latest()
 
     book(scaling, "close", "rate(1 day)", 0)
 

@@ -185,6 +185,7 @@ impl Caller {
         }
         let mut account = Account::clone(old);
         let answer = edit(&mut account)?;
+        crate::lambda::check_provisioned_are_published(old, &account)?;
         // The platform's own changes only carry out what has been booked.
         let takes_seats = (self.enforcement != Enforcement::Exempt
             || account.tenant.partition != old.tenant.partition)

@@ -29,7 +29,7 @@ use axum::Json;
 use axum::http::StatusCode;
 use serde_json::Value;
 
-pub use self::provisioned::ProvisioningCheck;
+pub use self::provisioned::{ProvisioningCheck, check_provisioned_are_published};
 use crate::Routes;
 use crate::error::{Error, Result};
 

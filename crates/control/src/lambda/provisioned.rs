@@ -46,6 +46,25 @@ async fn put(named: Named, Body(request): Body<Request>) -> Result<(StatusCode, 
     Ok((StatusCode::ACCEPTED, Json(describe(provisioned, 0))))
 }
 
+/// For every change: no alias that has provisioned concurrency may come to point at `$LATEST`. One that an older release let do
+/// so may stay.
+pub fn check_provisioned_are_published(old: &Account, new: &Account) -> Result<()> {
+    let is_unpublished = |function: &Function, alias: &String| {
+        function.provisioned.contains_key(alias)
+            && function.aliases.get(alias).is_some_and(|alias| alias.version == VersionNumber::Latest)
+    };
+    for (name, function) in &new.functions {
+        let was_so = |alias| old.functions.get(name).is_some_and(|old| is_unpublished(old, alias));
+        let mut aliases = function.provisioned.keys();
+        if let Some(alias) = aliases.find(|alias| is_unpublished(function, alias) && !was_so(alias)) {
+            return Err(Error::invalid(format!(
+                "The alias {alias} has provisioned concurrency, and so can't point to $LATEST. Delete that configuration first."
+            )));
+        }
+    }
+    Ok(())
+}
+
 /// No more may be provisioned than may run. A change that only lessens an excess passes.
 pub struct ProvisioningCheck(BTreeMap<Option<String>, Pool>);
 

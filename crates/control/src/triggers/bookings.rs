@@ -74,14 +74,17 @@ pub fn edit(
     Ok(())
 }
 
-/// A forecast starts from what is provisioned, so it is made again when the tenant has changed that.
+/// For when the tenant has set or deleted an alias's provisioned concurrency. That is then what a declared booking which is in
+/// force goes back to, and what the forecast starts from.
 pub fn follow_provisioning(old: &Account, new: &mut Account) {
     let is_stale = |(name, it): &(&str, &Booking)| {
-        provisioned(old, &it.function) != provisioned(new, &it.function) && old.resource(name) == Some(*it)
+        configuration(old, &it.function) != configuration(new, &it.function)
+            && old.resource(name) == Some(*it)
     };
-    for booking in Vec::from_iter(new.resources().filter(is_stale).map(|(_, it)| it.clone())) {
-        let forecast = forecast(&booking, booked(new, &booking));
-        new.put_resource(&name(&booking.function), Booking { forecast, ..booking });
+    for mut booking in Vec::from_iter(new.resources().filter(is_stale).map(|(_, it)| it.clone())) {
+        booking.standing = booking.standing.map(|_| provisioned(new, &booking.function));
+        booking.forecast = forecast(&booking, booked(new, &booking));
+        new.put_resource(&name(&booking.function), booking);
     }
 }
 
@@ -217,8 +220,11 @@ pub fn limit(account: &Account, function: &str) -> u32 {
 }
 
 pub fn provisioned(account: &Account, ours: &Destination) -> u32 {
-    let function = account.functions.get(&ours.function);
-    function.and_then(|it| it.provisioned.get(&qualifier(ours))).map_or(0, |it| it.sandboxes)
+    configuration(account, ours).map_or(0, |it| it.sandboxes)
+}
+
+fn configuration(account: &Account, ours: &Destination) -> Option<Provisioned> {
+    account.functions.get(&ours.function)?.provisioned.get(&qualifier(ours)).copied()
 }
 
 pub fn name(ours: &Destination) -> String {
