@@ -7,6 +7,7 @@ import pytest
 from harness import refused, sample_code, zip_of
 from harness.bucket import stored_zips
 from harness.code import NODES
+from harness.etcd import SMALL
 
 READS_OPT = zip_of({"index.py": "handler = lambda paths, _: [open('/opt/' + path).read() for path in paths]"})
 
@@ -234,3 +235,20 @@ def test_layers_are_listed_newest_first_and_only_to_their_tenant(cluster, tenant
     assert stranger.client.list_layers()["Layers"] == []
     with refused(403, "AccessDeniedException"):
         stranger.deploy(Layers=arns[:1])
+
+
+def test_deleted_layers_leave_room_for_others_and_their_numbers_are_never_used_again(own_cluster):
+    cluster = own_cluster(*SMALL, "--set", "changes_per_tenant_per_s=10000")
+    client, code = cluster.new_tenant().client, zip_of({"a": ""})
+    arns = {publish(client, f"l{number}", code) for number in range(500)}
+    with refused(400, "InvalidParameterValueException", "500"):
+        publish(client, "one-more", code)
+
+    for name in "l0", "l1":
+        client.delete_layer_version(LayerName=name, VersionNumber=1)
+    arns |= {publish(client, "one-more", code), publish(client, "l0", code)}
+
+    assert len(arns) == 502
+    with refused(400, "InvalidParameterValueException", "500"):
+        publish(client, "l1", code)
+    assert len(list(client.get_paginator("list_layers").paginate().search("Layers[]"))) == 500

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::http::StatusCode;
 use axum::routing::get;
-use model::{Account, LayerVersion, Layers, limits};
+use model::{Account, Layer, LayerVersion, Layers, ProtocolVersion, limits};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use wire::unix_ms;
@@ -23,6 +23,11 @@ const MAX_LAYERS: usize = 500;
 /// A layer with all its versions is one value in etcd.
 const MAX_VERSIONS: usize = 100;
 const MAX_ATTACHED: usize = 5;
+/// The record, under a name that no layer can have, of the highest number that a forgotten layer had reached. A layer that is
+/// not on record goes on from there, so that a version's ARN never comes to mean other code.
+const FORGOTTEN: &str = "*";
+/// Older control nodes would not look there.
+const FORGETS_FROM: ProtocolVersion = ProtocolVersion(12);
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -95,19 +100,36 @@ async fn publish(caller: Caller, Path(layer): Path<String>, body: axum::body::Bo
         created_unix_ms: unix_ms(),
     };
     let edit = |account: &mut Account| {
-        let layer = Arc::make_mut(account.layers.entry(name.to_owned()).or_default());
+        let last_published = account.layers.get(FORGOTTEN).map_or(0, |it| it.last_published);
+        let new = || Arc::new(Layer { last_published, ..Layer::default() });
+        let layer = Arc::make_mut(account.layers.entry(name.to_owned()).or_insert_with(new));
         layer.last_published += 1;
         let number = layer.last_published;
         layer.versions.insert(number, version.clone());
         within_quota(layer.versions.len(), MAX_VERSIONS, "versions of a layer")?;
-        if account.layers.len() > MAX_LAYERS {
-            return Err(Error::invalid(format!(
-                "An account may use {MAX_LAYERS} names for layers; use one again"
-            )));
+        if count(account) > MAX_LAYERS && wire::cluster_version() >= FORGETS_FROM {
+            forget_a_deleted_layer(account);
         }
+        within_quota(count(account), MAX_LAYERS, "layers")?;
         created(describe(&caller, name, number, &version))
     };
     upload::store_and_edit([zip], &caller, None, edit).await
+}
+
+/// With the deleted ones that are still on record.
+fn count(account: &Account) -> usize {
+    account.layers.len() - usize::from(account.layers.contains_key(FORGOTTEN))
+}
+
+/// Takes the one with the lowest number, so that new layers skip as few as possible.
+fn forget_a_deleted_layer(account: &mut Account) {
+    let deleted =
+        account.layers.iter().filter(|(name, layer)| *name != FORGOTTEN && layer.versions.is_empty());
+    if let Some((last, name)) = deleted.map(|(name, layer)| (layer.last_published, name.clone())).min() {
+        account.layers.remove(&name);
+        let forgotten = Arc::make_mut(account.layers.entry(FORGOTTEN.to_owned()).or_default());
+        forgotten.last_published = last.max(forgotten.last_published);
+    }
 }
 
 async fn read(caller: Caller, Path((layer, number)): Path<(String, u32)>) -> Reply {
