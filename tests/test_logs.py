@@ -168,6 +168,42 @@ def test_the_json_format_covers_the_platform_and_the_handler(tenant, runtime):
     assert json.loads(found["message"]) == report
 
 
+LARGE_RECORDS = {
+    "python3.13": {
+        "index.py": """import json, logging
+def handler(size, context):
+    logging.error("x" * size)
+    print(json.dumps({"level": "ERROR", "message": "x" * size}))"""
+    },
+    "nodejs22.x": {
+        "index.js": """exports.handler = async (size) => {
+    console.error("x".repeat(size));
+    process.stdout.write(JSON.stringify({ level: "ERROR", message: "x".repeat(size) }) + "\\n");
+};"""
+    },
+}
+
+
+@pytest.mark.parametrize("runtime", LARGE_RECORDS)
+def test_a_record_or_line_of_a_megabyte_is_one_event(tenant, runtime):
+    tenant.deploy(runtime=runtime, code=zip_of(LARGE_RECORDS[runtime]), LoggingConfig={"LogFormat": "JSON"})
+
+    for size in 100_000, 1_000_000:
+        log_of(tenant, tenant.invoke(event=size))
+
+    found = events(tenant, filterPattern='{ $.level = "ERROR" }')
+    assert [len(json.loads(event["message"])["message"]) for event in found] == [100_000] * 2 + [
+        1_000_000
+    ] * 2
+
+
+def test_a_line_that_outgrows_an_event_as_it_is_made_valid_text_loses_nothing(tenant):
+    source = "import sys\nhandler = lambda *_: sys.stdout.buffer.write(b'\\xc0' * 900_000 + b'\\n')"
+    tenant.deploy(code=zip_of({"index.py": source}))
+
+    assert "".join(log_of(tenant, tenant.invoke())).count("\ufffd") == 900_000
+
+
 def test_a_logging_config_is_checked_and_can_leave_out_the_reports_of_good_runs(tenant):
     with refused(400, "InvalidParameterValueException"):
         tenant.deploy(LoggingConfig={"LogFormat": "Text", "SystemLogLevel": "WARN"})

@@ -53,7 +53,8 @@ impl Batch {
     }
 
     pub fn is_valid(&self) -> bool {
-        model::is_name(&self.function, 64) && self.entries.len() <= 2 * BATCH_BYTES
+        model::is_name(&self.function, 64)
+            && self.entries.len() <= model::limits::LOG_EVENT_BYTES + BATCH_BYTES
     }
 
     /// About its encoded size, which is what quotas count.

@@ -2,11 +2,15 @@
 
 use std::time::Duration;
 
+use model::ProtocolVersion;
+
 /// Part of the stored format: a tenant's shard is its log's ID modulo this.
 pub const SHARDS: usize = 32;
 
-/// A batch is closed at this weight, and a longer line is cut to it.
+/// A batch is closed at this weight. A longer line has a batch of its own.
 pub const BATCH_BYTES: usize = 256 << 10;
+/// Older control nodes refuse such a batch, so until this cluster version those lines are split.
+pub const LONG_EVENTS_SINCE: ProtocolVersion = ProtocolVersion(12);
 /// A worker sends a shard about this much at a time.
 pub const SHIPMENT_BYTES: usize = 4 << 20;
 /// Unconfirmed bytes that a control node holds for one link, and for all workers. Beyond them it stops reading.

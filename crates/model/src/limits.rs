@@ -14,6 +14,8 @@ pub const UNZIPPED_BYTES: u64 = 262_144_000;
 /// A container image, with all its layers unpacked.
 pub const IMAGE_BYTES: u64 = 10 << 30;
 pub const ENVIRONMENT_BYTES: usize = 4096;
+/// A longer line or record is split.
+pub const LOG_EVENT_BYTES: usize = 1 << 20;
 pub const LOG_TAIL_BYTES: usize = 4096;
 pub const MAX_TIMEOUT: Duration = Duration::from_secs(900);
 /// An init may always go on for this long, for the next invoke's sake, however short the function's timeout.

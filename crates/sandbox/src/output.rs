@@ -335,7 +335,7 @@ mod tests {
 
     #[test]
     fn a_long_line_is_split_between_characters() {
-        let line = "é€🎟x".repeat(70_000);
+        let line = "é€🎟x".repeat(250_000);
         for read_bytes in [1, 1001, TURN_BYTES] {
             let written =
                 read(|lines| line.as_bytes().chunks(read_bytes).for_each(|bytes| lines.take(bytes)));

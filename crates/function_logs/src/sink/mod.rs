@@ -19,6 +19,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures::future::{join, join_all};
+use model::limits::LOG_EVENT_BYTES;
 use model::{LogContent, LogEntry, LogId, NodeConfig, RequestId};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
@@ -34,7 +35,9 @@ use crate::batch::Source;
 use crate::heads::Receipts;
 use crate::router::Router;
 use crate::state_file::StateFile;
-use crate::tuning::{BATCH_BYTES, LINK_SILENCE, RECEIPTS_SAVE_INTERVAL, WAL_ROTATION_INTERVAL, WAL_TIMEOUT};
+use crate::tuning::{
+    BATCH_BYTES, LINK_SILENCE, LONG_EVENTS_SINCE, RECEIPTS_SAVE_INTERVAL, WAL_ROTATION_INTERVAL, WAL_TIMEOUT,
+};
 
 /// Enough for a takeover and two writes.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
@@ -120,10 +123,23 @@ impl LogSink {
     }
 
     /// Never waits. An entry that finds no room is counted, and the function's log says so.
-    pub fn push(&self, log: LogId, function: &str, mut entry: LogEntry) {
-        if let LogContent::Text { text, .. } = &mut entry.content {
-            text.truncate(text.floor_char_boundary(BATCH_BYTES));
+    pub fn push(&self, log: LogId, function: &str, entry: LogEntry) {
+        let most = if wire::cluster_version() >= LONG_EVENTS_SINCE { LOG_EVENT_BYTES } else { BATCH_BYTES };
+        match &entry.content {
+            LogContent::Text { level, text } if text.len() > most => {
+                let mut rest = text.as_str();
+                while !rest.is_empty() {
+                    let piece;
+                    (piece, rest) = rest.split_at(rest.floor_char_boundary(most));
+                    let content = LogContent::Text { level: *level, text: piece.into() };
+                    self.push_whole(log, function, LogEntry { content, ..entry });
+                }
+            }
+            _ => self.push_whole(log, function, entry),
         }
+    }
+
+    fn push_whole(&self, log: LogId, function: &str, entry: LogEntry) {
         let (copy, mut state) = (entry.clone(), self.0.lock());
         let (now, was_empty) = (Instant::now(), state.unsaved.is_empty());
         let admission = state.queues[usize::from(entry.is_routine_report())].push(log, function, entry, now);

@@ -1,8 +1,8 @@
 //! Joins a sandbox's output into lines and records, each writer's apart from the others'.
 
 use model::LogLevel;
+use model::limits::LOG_EVENT_BYTES;
 
-use super::CHUNK_BYTES;
 use super::frames::{Frames, Writer};
 
 /// A runtime starts a record with this byte and a letter for its level, and replaces the record's own line
@@ -14,7 +14,7 @@ const NO_LEVEL: u8 = b'-';
 
 /// Past either bound, the oldest unfinished line is passed on as it is.
 const MAX_UNFINISHED_LINES: usize = 256;
-const MAX_UNFINISHED_BYTES: usize = 8 * CHUNK_BYTES;
+const MAX_UNFINISHED_BYTES: usize = LOG_EVENT_BYTES + LOG_EVENT_BYTES / 2;
 
 /// A line, or a record of several.
 pub struct Line<'a> {
@@ -98,8 +98,8 @@ impl Unfinished {
         for piece in bytes.split_inclusive(|byte| *byte == b'\n') {
             self.bytes.extend(piece);
             let is_whole = piece.ends_with(b"\n");
-            while self.bytes.len() - usize::from(is_whole) > CHUNK_BYTES {
-                let rest = self.bytes.split_off(place_to_split(&self.bytes[..CHUNK_BYTES]));
+            while self.bytes.len() - usize::from(is_whole) > LOG_EVENT_BYTES {
+                let rest = self.bytes.split_off(place_to_split(&self.bytes[..LOG_EVENT_BYTES]));
                 self.finish(pass_on);
                 self.bytes = rest;
             }
@@ -191,15 +191,16 @@ mod tests {
 
     #[test]
     fn a_long_record_is_split_between_its_lines_however_it_is_read() {
-        let lines = Vec::from_iter((0..5000).map(|seat| format!("{seat:.<100}")));
+        let lines = Vec::from_iter((0..25_000).map(|seat| format!("{seat:.<100}")));
         let text = Vec::from_iter(lines.iter().map(String::as_bytes)).join(&RECORD_LINE_BREAK);
         let output = [b"\xffI", &text[..], b"\n"].concat();
 
         let events = lines_of(&output, 1);
 
+        assert_eq!(events.len(), 3);
         assert!(events.concat() == lines.join("\n"));
         assert!(events.iter().flat_map(|event| event.trim().lines()).eq(&lines));
-        assert!(events.iter().all(|event| event.len() <= CHUNK_BYTES));
+        assert!(events.iter().all(|event| event.len() <= LOG_EVENT_BYTES));
         for read_bytes in [1001, 2048, output.len()] {
             assert!(lines_of(&output, read_bytes) == events, "{read_bytes}");
         }

@@ -10,7 +10,7 @@ use std::os::unix::net::UnixStream;
 pub use frames::{EMPTY_FRAME, Frames, UNKNOWN_WRITER, Writer, frame};
 pub use lines::{Line, LineJoiner};
 
-/// Longer lines are split.
+/// About what the socket holds.
 pub const CHUNK_BYTES: usize = 64 << 10;
 
 /// The reader's end and the writer's. Never a pipe: its ends share a lock that a writer can be made to
