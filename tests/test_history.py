@@ -11,6 +11,7 @@ import pytest
 from harness import SAMPLE, Hold, Load, eventually, refused, run, zip_of
 from harness.bucket import bucket_down
 from harness.clocks import restart_with_clock
+from harness.wires import wire
 from playwright.sync_api import expect
 from test_clients import javascript_folder
 from test_console import reading, sign_in
@@ -371,6 +372,23 @@ def test_a_worker_that_is_killed_for_stopping_slowly_has_saved_its_finished_runs
     cluster.up()
 
     until_counted(tenant, invokes=1)
+
+
+def test_readers_are_told_of_an_added_worker_whose_counts_reach_no_control_node(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    (tenant := cluster.new_tenant()).deploy()
+    controls = cluster.nodes("control")
+    cluster.up("--workers", 2)
+    assert cluster.nodes("control") == controls
+    wire(cluster, "worker-1", to=[node["name"] for node in controls], starts_cut=True)
+    cluster.cli("worker", "drain", "worker-0")
+
+    def is_told():
+        tenant.invoke().result
+        time.sleep(1)
+        return "may be too low" in tenant.cli("history").stderr
+
+    eventually(is_told, within=180)
 
 
 def test_every_reader_is_told_of_a_node_that_died_and_none_of_one_that_stopped(own_cluster, page):

@@ -33,7 +33,7 @@ class Wire:
         self.listener.shutdown(socket.SHUT_RDWR)
 
 
-def wire(cluster, name, to):
+def wire(cluster, name, to, starts_cut=False):
     """Restarts a node so that it reaches those others by wires, and gives the function that cuts them."""
     file = cluster.dir / "machine.json"
     original = file.read_text()
@@ -42,6 +42,8 @@ def wire(cluster, name, to):
         if node["name"] in to:
             wires.append(Wire(node["address"]))
             node["address"] = wires[-1].address
+            if starts_cut:
+                wires[-1].cut()
     cluster.cli("node", "stop", name)
     file.write_text(json.dumps(machine))
     cluster.cli("node", "start", name)
