@@ -85,6 +85,7 @@ gone from the tree; where it was built, its file names the commit.
 - [event-fairness](event-fairness.md): a bound for each tenant on events and logs, and a repair that failed in silence.
 - [large-catalog](large-catalog.md): four million versions in etcd, and what each role keeps of them.
 - [history](history.md): counting every run once, in tables that any control node may compact.
+- [usage-replica](usage-replica.md): how a worker's last counts outlast its disk, without sixty times the rows.
 - [logs-in-the-bucket](logs-in-the-bucket.md): numbered batches in chains of segments, fenced without conditional writes.
 - [fair-sharing](fair-sharing.md): one threshold, queue, bucket and share for every crate.
 - [mappings](mappings.md): why the Kafka client is our own, and joins no group.
@@ -227,6 +228,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [added_frontend_unknown_to_functions](bugs/added_frontend_unknown_to_functions.md): Functions could not call a front-end that was added later
 - [added_machine_is_open_to_functions](bugs/added_machine_is_open_to_functions.md): A machine that was added later was open to functions
 - [added_runtime_has_other_files_than_its_image](bugs/added_runtime_has_other_files_than_its_image.md): `runtime add` kept files that its image deleted, and dropped some that it had
+- [added_workers_counts_are_called_complete](bugs/added_workers_counts_are_called_complete.md): An added worker's missing counts were called complete
 - [alerts_silent_while_owner_is_cut_from_etcd](bugs/alerts_silent_while_owner_is_cut_from_etcd.md): No alert fired while an owner was cut off from etcd
 - [alias_move_failed_buyers](bugs/alias_move_failed_buyers.md): An alias move in mid-sale once failed 12% of buyers
 - [answered_purge_lands_later](bugs/answered_purge_lands_later.md): A purge that had been answered deleted later dead letters
@@ -259,6 +261,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [change_waits_on_a_dead_connection](bugs/change_waits_on_a_dead_connection.md): A change waited 15 s when only control had lost its connection
 - [clean_copy_changes_a_packages_build](bugs/clean_copy_changes_a_packages_build.md): The clean copy changed what a local package's build gave
 - [client_context_is_altered](bugs/client_context_is_altered.md): A client context was altered on its way
+- [clock_ahead_takes_over_pull](bugs/clock_ahead_takes_over_pull.md): A control node whose clock was ahead took over a live pull
 - [clock_and_native_seeds_repeat](bugs/clock_and_native_seeds_repeat.md): A generator that was seeded from the clock, or by native code, repeated in clones
 - [clone_cannot_start_a_process_group](bugs/clone_cannot_start_a_process_group.md): `setsid` and `setpgrp` failed in a clone
 - [clone_cannot_write_its_sqlite](bugs/clone_cannot_write_its_sqlite.md): A clone could not write to its SQLite database
@@ -295,6 +298,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [cut_restore_dead_letters_messages](bugs/cut_restore_dead_letters_messages.md): Triggers ran half-restored tenants
 - [damaged_code_is_found_too_late](bugs/damaged_code_is_found_too_late.md): Damage in the bucket was found only by the read that needed it
 - [damaged_intake_stops_all_usage](bugs/damaged_intake_stops_all_usage.md): One damaged object of counts stopped everybody's usage
+- [damaged_spool_discards_snapshots](bugs/damaged_spool_discards_snapshots.md): A damaged `unsent-counts` discarded two sound snapshots
 - [damaged_store_confirms_what_it_cannot_read](bugs/damaged_store_confirms_what_it_cannot_read.md): A damaged store confirmed writes that it could not read back
 - [damaged_subject_length_stops_a_repair](bugs/damaged_subject_length_stops_a_repair.md): One flipped bit in a store kept a dispatcher from using it
 - [damaged_zip_is_never_repaired](bugs/damaged_zip_is_never_repaired.md): A zip with a zeroed sector was never repaired
@@ -302,6 +306,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [dead_sandboxes_keep_unsent_bytes](bugs/dead_sandboxes_keep_unsent_bytes.md): Dead sandboxes kept their unsent bytes
 - [deleted_functions_log_ends_in_404](bugs/deleted_functions_log_ends_in_404.md): A deleted function's log ended in 404
 - [deleted_functions_name_takes_a_retention](bugs/deleted_functions_name_takes_a_retention.md): A deleted function's own group took a retention that kept nothing
+- [deleted_layers_fill_the_quota](bugs/deleted_layers_fill_the_quota.md): Deleted layers filled an account's quota for good
 - [deleted_log_groups_fill_the_quota](bugs/deleted_log_groups_fill_the_quota.md): Deleted log groups filled the quota
 - [deleting_log_group_hides_anothers_lines](bugs/deleting_log_group_hides_anothers_lines.md): Deleting one log group hid another's lines
 - [deletion_is_slowed_by_its_rate](bugs/deletion_is_slowed_by_its_rate.md): Deleting a function that had versions was slowed while its tenant was over a rate
@@ -444,6 +449,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [large_flood_fails_neighbours](bugs/large_flood_fails_neighbours.md): The promises page said that a large flood breaks promise 10
 - [large_headers_are_accepted](bugs/large_headers_are_accepted.md): Headers of over 64 KiB were accepted on a used connection
 - [large_invokes_livelock_on_modest_link](bugs/large_invokes_livelock_on_modest_link.md): A burst of large invokes livelocked the link to a worker
+- [large_record_escapes_json_filter](bugs/large_record_escapes_json_filter.md): A JSON record of over 64 KiB escaped a filter
 - [large_refused_call_gets_500](bugs/large_refused_call_gets_500.md): A large call that was refused could get 500
 - [last_lines_before_timeout_are_lost](bugs/last_lines_before_timeout_are_lost.md): Lines printed shortly before a deadline were lost, or went to the next caller
 - [late_build_tools_are_not_checked](bugs/late_build_tools_are_not_checked.md): `deploy` did not check a tool that a build asks for as it runs
@@ -558,6 +564,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [policy_changed_under_a_run](bugs/policy_changed_under_a_run.md): Event settings that changed during a run were ignored when it ended
 - [preloaded_code_repeats_ids](bugs/preloaded_code_repeats_ids.md): Code that Node preloaded repeated its IDs in clones
 - [priming_keeps_a_seed](bugs/priming_keeps_a_seed.md): A seed that a priming call kept repeated in clones
+- [provisioned_alias_moves_to_latest](bugs/provisioned_alias_moves_to_latest.md): A provisioned alias could move to `$LATEST`, and a booking's end undid later changes
 - [provisioned_sandboxes_are_ready_but_unusable](bugs/provisioned_sandboxes_are_ready_but_unusable.md): Provisioned sandboxes were `READY`, but could not be used
 - [provisioned_sandboxes_counted_twice](bugs/provisioned_sandboxes_counted_twice.md): Two configurations counted the same provisioned sandboxes
 - [publish_returns_failed_version](bugs/publish_returns_failed_version.md): PublishVersion returned a failed version with another hash
@@ -721,6 +728,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [unreachable_worker_fails_invokes_beside_a_free_one](bugs/unreachable_worker_fails_invokes_beside_a_free_one.md): A worker that the front-end could not reach kept getting leases
 - [unread_pages_shut_public_urls](bugs/unread_pages_shut_public_urls.md): A dozen addresses could shut public URLs' larger pages
 - [unread_results_refuse_everyone](bugs/unread_results_refuse_everyone.md): One tenant's unread results made a front-end refuse every tenant
+- [unreadable_record_is_called_a_lost_watch](bugs/unreadable_record_is_called_a_lost_watch.md): A record that could not be decoded was logged as a lost watch
 - [unrelated_role_cancels_second_run](bugs/unrelated_role_cancels_second_run.md): A change to any role cancels the second run of a function's call
 - [unsent_lease_blocks_function](bugs/unsent_lease_blocks_function.md): A lease that was never sent blocked its function
 - [unsigned_headers_bloat_frontend](bugs/unsigned_headers_bloat_frontend.md): Unsigned headers took twenty times the memory that they were charged
@@ -739,6 +747,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [version_without_template_stays_pending](bugs/version_without_template_stays_pending.md): Beyond its tenant's share of templates, a SnapStart version stayed `Pending`
 - [vpc_config_is_only_stored](bugs/vpc_config_is_only_stored.md): `VpcConfig` was accepted, and protected nothing
 - [wait_for_owner_is_blamed_on_function](bugs/wait_for_owner_is_blamed_on_function.md): A wait for the owner was reported as the function's timeout
+- [waiting_revocations_are_lost](bugs/waiting_revocations_are_lost.md): Revocations that waited for the bucket could be lost
 - [waking_worker_deposes_owner](bugs/waking_worker_deposes_owner.md): A worker that woke from a pause deposed a healthy owner
 - [watched_socket_stalls_worker](bugs/watched_socket_stalls_worker.md): A much-watched socket stalled the worker
 - [woken_dispatcher_ignores_answer](bugs/woken_dispatcher_ignores_answer.md): A dispatcher that woke after a run's deadline ignored the answer that was waiting

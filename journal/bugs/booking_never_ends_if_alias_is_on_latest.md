@@ -14,3 +14,5 @@ possible. Its error ends then.
 `test_a_booking_that_finds_no_room_at_its_start_gets_its_sandboxes_once_there_is` in `tests/test_bookings.py`.
 
 **Cost:** While a booking of `lanternfish.toml` is in force, provisioning less by hand is undone.
+
+A provisioned alias [can no longer move to `$LATEST`](provisioned_alias_moves_to_latest.md), so the first test now deletes the configuration before it moves the alias.

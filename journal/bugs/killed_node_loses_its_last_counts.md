@@ -13,12 +13,15 @@ rows are only added until a shipment is made, so an older copy makes some of the
 
 **Cost:** Up to 40 small synced writes a second on a busy worker. `GetMetricStatistics` also reads the books.
 
-**Still open:** A worker that loses its disk loses 3 s, and a front-end its last refusals. Readers are warned. `test_an_answered_run_is_counted_though_its_worker_is_lost` is expected to fail.
+A worker that lost its disk still lost 3 s. It now keeps [a replica on a control node](../usage-replica.md).
 
-- Front-ends were left out because a tenant's made-up names are bounded for each interval, and a sixtieth of the interval would let in sixty times as many.
-- While the control plane is down, the argument for lines holds here too. That test is such a case.
+**Still open:** A worker that loses its disk while no control node has its replica, and a front-end's last refusals. Readers are warned.
+`test_an_answered_run_is_counted_though_its_worker_is_lost` kills the worker and every control node together while the bucket is down, and is expected to fail.
 
-## Attempts for a lost disk
+- Front-ends were left out because a tenant's made-up names are bounded for each interval, and a sixtieth of the interval would let in sixty times as many. Refusals are not billed.
+- While the control plane is down, [the argument for lines](unsent_lines_go_with_their_worker.md) holds here too: invokes must go on, so a run is then answered with one copy of its count.
+
+## Earlier attempts for a lost disk
 
 Both sent each snapshot to a control node as well, as [lines are](unsent_lines_go_with_their_worker.md), in about 150 lines. They differ in when that node stores its copy.
 A worker ran 31 invokes, and was killed 0.3 s later, and its files of counts were deleted. In the last row no node was lost: the control nodes were paused for 6 s while invokes went on. Each cell is one run, or three.
@@ -35,4 +38,4 @@ The second loses counts that are safe today. A copy has the IDs of rows that the
 The first counts rightly, but saves nothing when a machine is gone for good, and leaves the warning in place. It was not kept, since that part did not seem worth a new kind of message and state on every control node.
 Its CPU was not the reason. In the lab's `history`, at 330 runs a second of 400 tenants, a run cost the reporter 22 µs in place of 18, and the control nodes 177 in place of 165, in one run each. Its traffic was not measured.
 
-Closing a batch every 50 ms would be right in both cases, and was not built: it stores up to sixty times the rows.
+Closing a batch every 50 ms would be right in both cases, but stores up to sixty times the rows. [The replica](../usage-replica.md) closes them, and merges them again.

@@ -19,8 +19,8 @@ Comparing the keys once a second missed one that was made, saved and revoked wit
 **A gap in that fix,** found by a model testing the operator's tools: a new cluster in the same bucket has another prefix, and so saw no record. A restore now derives the old prefix from the old seal key,
 and copies the record first. The test is in `tests/test_bucket_losses.py`.
 
-**Another,** from the same model: revocations that the bucket had yet to take were only in memory. They now wait on each control node's disk too, so one is missed only if all of those die within the moment
-before that write, or lose their disks. The test is in the same file.
+**Another,** from the same model: revocations that the bucket had yet to take were only in memory. They now wait on each control node's disk too, so one is missed only if all of those
+lose their disks ([a later fix](waiting_revocations_are_lost.md) closed the moment before that write). The test is in the same file.
 
 **A third,** from the same model's reading: a key is recorded only if a backup may have it, and a backup went on if a full bucket refused its note. The note then goes to etcd, and a backup that neither takes fails.
 The test is `test_and_after_a_backup_of_which_the_bucket_took_no_note`.
