@@ -1,10 +1,14 @@
-BIN := target/release
+# `quick` is for daily work.
+PROFILE := release
+BIN := target/$(PROFILE)
+export LANTERNFISH ?= $(CURDIR)/$(BIN)/lanternfish
 VENV := target/venv
 CARGO_DENY := target/tools/bin/cargo-deny
 CRATE_TESTS := cargo test --locked --no-fail-fast --workspace --exclude proof --exclude sabotage
+STAGES := $(MAKE) --no-print-directory --keep-going --jobs 8 --output-sync
 ENGINES := $(BIN)/etcd $(BIN)/nats-server
 
-.PHONY: help dist build programs up test lint lint-scripts test-proofs test-binaries test-servers test-rust test-cluster test-audit audit audit-long audit-region audit-tenants audit-calm deny fuzz test-vm
+.PHONY: help dist build programs rust-programs up test lint lint-scripts test-proofs test-binaries test-servers previous-release test-rust test-cluster test-audit audit audit-long audit-region audit-tenants audit-calm deny fuzz test-vm
 .DELETE_ON_ERROR:
 # Cargo would take make's number of jobs for its own.
 export CARGO_MAKEFLAGS =
@@ -22,19 +26,27 @@ build: programs ## Leave the programs, the storage engines and the runtimes in t
 	@scripts/need --install npm mvn
 	$(BIN)/lanternfish runtime prepare --export $(BIN)/runtimes
 
-programs: $(ENGINES)
+programs: $(ENGINES) rust-programs
+
+rust-programs:
 	@scripts/need cargo cc
-	cargo build --release --locked --workspace --bins --exclude proof --exclude sabotage
+	cargo build --profile $(PROFILE) --locked --workspace --bins --exclude proof --exclude sabotage
 
 dist: build ## Make one archive for machines that have no compiler
 	@scripts/dist
 
 # Each of the first goals leaves most cores idle for minutes. Debian's packages come before, as apt takes a lock.
-# A stage that fails keeps no later one from running.
+# The crates' tests run one program at a time, so they fit beside the clusters'. A stage that fails keeps no later one from running.
 test: ## Install what the tests need, and run them all
 	@scripts/need --install python3 venv node npm mvn $$(cat tests/programs.txt)
-	@$(MAKE) --no-print-directory --keep-going --jobs 8 --output-sync build test-proofs lint test-binaries test-servers; \
-		first=$$?; $(MAKE) --no-print-directory --keep-going test-rust test-cluster && exit $$first
+	@mkdir -p target && rm -f target/stages.txt
+	@status=0; \
+		$(STAGES) STAGE_FLAGS=--jobs=3 $(addprefix stage-,build test-proofs lint test-binaries test-servers previous-release) || status=1; \
+		$(STAGES) STAGE_FLAGS=--assume-old=build stage-test-rust stage-test-cluster || status=1; \
+		cat target/stages.txt; exit $$status
+
+stage-%:
+	@scripts/stage $* $(STAGE_FLAGS) PROFILE=$(PROFILE)
 
 lint: lint-scripts $(VENV)/installed ## Check formatting and types, and run the linters
 	@scripts/need cargo cc rustfmt clippy
@@ -60,13 +72,17 @@ test-servers:
 	@scripts/install-brokers
 	@scripts/install-opentofu
 
-test-rust: build ## Run the other crates' own tests
+previous-release:
+	@scripts/need cargo cc go git
+	@scripts/build-previous-release
+
+test-rust: build target/release/etcd target/release/nats-server ## Run the other crates' own tests
 	@scripts/need --install $$(cat tests/programs.txt)
 	$(CRATE_TESTS)
 
 # Each test has a cluster of some twenty processes, so a worker for every core would only slow them all.
-test-cluster: build $(VENV)/installed test-servers ## Run tests/ against real clusters; ARGS go to pytest
-	$(VENV)/bin/pytest -n auto --maxprocesses 10 $(ARGS)
+test-cluster: build $(VENV)/installed test-servers previous-release ## Run tests/ against real clusters; ARGS go to pytest
+	$(VENV)/bin/pytest -n auto --maxprocesses 10 --durations 20 $(ARGS)
 
 # It judges deadlines, so nothing may run beside it. This seed's faults begin by killing a worker and an owner.
 test-audit: ## Run the short audit with one minute of faults, if this machine can
@@ -113,9 +129,9 @@ test-vm: build $(VENV)/installed ## Test sandboxes on cgroup v2, as root and not
 	@scripts/need --install mmdebstrap mke2fs
 	tests/vm/run $(ARGS)
 
-$(BIN)/etcd: PACKAGE = go.etcd.io/etcd/server/v3
-$(BIN)/nats-server: PACKAGE = github.com/nats-io/nats-server/v2
-$(ENGINES): engines/go.mod engines/go.sum
+target/%/etcd: PACKAGE = go.etcd.io/etcd/server/v3
+target/%/nats-server: PACKAGE = github.com/nats-io/nats-server/v2
+$(sort $(ENGINES) target/release/etcd target/release/nats-server): engines/go.mod engines/go.sum
 	@scripts/need go
 	CGO_ENABLED=0 go build -C engines -trimpath -buildvcs=false -ldflags=-s -o $(CURDIR)/$@ $(PACKAGE)
 	@touch $@

@@ -173,7 +173,8 @@ def test_up_drops_only_workers_that_have_left_their_rosters(own_cluster):
 
 
 @pytest.mark.parametrize(
-    "release", ["95a3f4f", "7415300", "7454c13", "e917dc1", "e917dc1-crashed", "50562826", "4340c6d8"]
+    "release",
+    ["95a3f4f", "7415300", "7454c13", "e917dc1", "e917dc1-crashed", "50562826", "4340c6d8", "e08104c9"],
 )
 def test_a_folder_of_an_earlier_release_opens_with_all_its_data(folder, release):
     skip_unless(os.geteuid() == 0, "its ports are fixed, so it needs a network of its own")

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 from harness import BINARY, require, run, skip_unless
+from harness.cluster import previous_release
 
 LAB = Path(BINARY).with_name("lanternfish-lab")
 NEVER = 1e300
@@ -35,8 +36,10 @@ def test_warm():
     assert metrics["printing_failed_share"] == metrics["thirty_failed_share"] == 0
 
 
-def test_upgrade():
-    metrics = lab("upgrade", "--scale", 0.001)
+@pytest.mark.parametrize("way", ["from_the_previous_release", "to_the_next"])
+def test_upgrade(way):
+    older = ["--from", previous_release()] if way == "from_the_previous_release" else []
+    metrics = lab("upgrade", "--scale", 0.001, *older)
     assert metrics["failed"] == metrics["lost"] == metrics["nodes_not_restarted"] == 0
     assert metrics["confirmed_events"] > 0
 

@@ -9,7 +9,7 @@ from harness.etcd import SMALL
 from harness.netns import in_new_network
 from test_log_migration import SAVED, first_answer
 
-RELEASES = ["50562826", "4340c6d8"]
+RELEASES = ["50562826", "4340c6d8", "e08104c9"]
 
 
 def assert_whole(cluster, folder):

@@ -8,7 +8,6 @@
 
 **Fix:** As on Lambda, each target gets a record, and nothing is refused. That holds from cluster version 11.
 
-**Test:** `test_a_dead_letter_target_gets_the_event_or_is_refused` in `tests/test_secrets.py`. The refusal that it asserted is now
-tested in `tests/test_triggers_in_upgrade.py`.
+**Test:** `test_a_dead_letter_target_gets_the_event_or_is_refused` in `tests/test_secrets.py`.
 
 **Cost:** A field in the owner's answer about an event's terms.

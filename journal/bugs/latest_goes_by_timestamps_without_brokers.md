@@ -11,7 +11,7 @@ which records came later.
 they did in 0.3.0.
 
 **Test:** `test_latest_is_refused_while_no_broker_can_say_where_the_topic_ends` in `tests/test_mapping_losses.py`. The test of a
-mapping with no stored ends now makes one during an upgrade, in `tests/test_triggers_in_upgrade.py`.
+mapping with no stored ends now makes one during an upgrade, in `tests/test_older_clusters.py`.
 
 **Cost:** Unlike on Lambda, the brokers, their grant and their secrets must work before a `LATEST` mapping is made. A refusal
 takes 3 to 8 s.

@@ -15,6 +15,6 @@ from its oldest record.
 A creation that gets no ends is [now refused](latest_goes_by_timestamps_without_brokers.md).
 
 **Test:** `test_latest_is_the_topics_end_at_creation_whatever_its_records_timestamps` in `tests/test_mapping_losses.py`, and
-`test_a_latest_mapping_with_no_stored_ends_reads_all_of_a_later_partition` in `tests/test_triggers_in_upgrade.py`.
+`test_a_latest_mapping_with_no_stored_ends_reads_all_of_a_later_partition` in `tests/test_older_clusters.py`.
 
 **Cost:** Creating such a mapping waits for its brokers, up to 5 s. The stored field is written from cluster version 11.

@@ -11,6 +11,6 @@ filter's dotted name literally, so that it drops every message.
 **Fix:** Until cluster version 11, these are refused: `L-N`, years that `croner` reads otherwise than we do, and dotted names in
 filters.
 
-**Test:** `tests/test_triggers_in_upgrade.py`.
+**Test:** It went with the refusals in 0.5.0, which never runs beside 0.3.0.
 
 **Cost:** They have to wait for `upgrade finish`.

@@ -8,13 +8,20 @@ from signal import SIGKILL
 
 import urllib3
 
-from .support import ROOT, eventually, run
+from .support import ROOT, eventually, run, skip_unless
 from .tenant import Caller, Tenant
 
 BINARY = Path(os.environ.get("LANTERNFISH", ROOT / "target/release/lanternfish"))
 
 # Those that the running test has made on the shared cluster.
 SHARED_TENANTS = []
+
+
+def previous_release():
+    """The program of the last release, as it was."""
+    program = ROOT / "target/previous/lanternfish"
+    skip_unless(program.exists(), "the previous release is not built; `make test` does that")
+    return program.resolve()
 
 
 def is_ready(node):
