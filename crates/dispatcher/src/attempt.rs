@@ -30,6 +30,8 @@ const STORE_RETRY: Duration = Duration::from_secs(1);
 const UNCONFIRMED_POLL: Duration = Duration::from_millis(250);
 /// A dead letter that took over twice its weight would look like garbage, and be compacted for ever.
 const ERROR_BYTES: usize = 512;
+/// Events that failed together are not retried together, and none early.
+const RETRY_JITTER: std::ops::Range<f64> = 1.0..1.1;
 
 pub async fn attempt(processor: &ShardProcessor, slot: Slot) -> End {
     let Some(progress) = processor.ledger.borrow().waiting(slot).map(|event| event.progress.clone()) else {
@@ -233,7 +235,7 @@ impl Attempt<'_> {
         };
         match failed.count(&mut progress, &terms.policy, &self.processor.services.config.settings) {
             Ok(wait) => {
-                let due = self.time_in(wait);
+                let due = self.time_in(wait.mul_f64(rand::random_range(RETRY_JITTER)));
                 self.save(Progress { not_before_unix_ms: due, ..progress });
                 self.processor.run_at(self.slot, due);
                 count(if failed == Failed::Function { "failed" } else { "interrupted" }, End::Done)

@@ -1,6 +1,6 @@
 //! One alias's or version's waiting events, and how many of them to have running.
 //!
-//! The function's limit is shared with invokes that we can't see, so a lane feels for it. A refusal
+//! The function's limit and its workers' cores are shared with invokes that we can't see, so a lane feels for them. A refusal
 //! closes its window to what is running. After a pause the window grows again, doubling with time and
 //! not with finished runs, which may take minutes.
 
@@ -14,6 +14,8 @@ use super::End;
 const FIRST_WINDOW: u32 = 16;
 const DOUBLING: Duration = Duration::from_millis(20);
 const MAX_PAUSE: Duration = Duration::from_millis(640);
+/// Lanes that were refused together do not come back together.
+const PAUSE_JITTER: std::ops::Range<f64> = 0.8..1.0;
 
 pub struct Lane {
     /// Each with the memory that running it takes.
@@ -51,7 +53,7 @@ impl Lane {
         }
         self.window = self.running;
         if now >= self.grows_from {
-            self.grows_from = now + self.pause;
+            self.grows_from = now + self.pause.mul_f64(rand::random_range(PAUSE_JITTER));
             self.pause = MAX_PAUSE.min(self.pause * 2);
         }
     }
