@@ -1,6 +1,7 @@
 //! The one rule for CPU: **a tenant may use what the others leave, once the busiest of them has room to grow.**
 //!
 //! One that is starting sandboxes gets room to double, and a steady one only a little, so that cores don't stay idle.
+//! For the same reason a small tenant counts with its mean over a second, and not with its bursts.
 //! When that is not enough for all, the cores are divided by weighted max-min fairness, and a tenant's weight is its
 //! concurrency limit. The operator sets that, so neither declared memory nor sleeping runs buy anything. A tenant that uses
 //! more than its share gets a quota, because on a saturated machine the kernel's weights alone leave every start waiting
@@ -26,6 +27,31 @@ pub struct CpuSample {
     pub starts: u32,
 }
 
+/// What a worker's cores have lately been doing, in cores.
+#[derive(Clone, Debug, Default)]
+pub struct CpuReading {
+    /// The worker's part of its machine.
+    pub cores: f64,
+    /// How much more its sandboxes could have had.
+    pub idle: f64,
+    /// By any program.
+    pub in_use: f64,
+    /// While much is idle, tenants are not sampled, and none is listed.
+    pub tenants: Vec<TenantCpu>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct TenantCpu {
+    pub tenant: TenantId,
+    pub used: f64,
+    pub quota: Option<f64>,
+}
+
+/// How many cores a sandbox with this much memory may keep busy.
+pub fn cores_for_memory(memory_mb: u32) -> f64 {
+    (f64::from(memory_mb) / MB_PER_CORE).max(1.0)
+}
+
 /// All figures are in cores.
 #[derive(Debug)]
 pub struct CpuController {
@@ -39,6 +65,8 @@ struct Tenant {
     weight: f64,
     usage: f64,
     starts: f64,
+    /// The sum of those two, over a longer time.
+    sustained: f64,
     /// Since it was first sampled, or last had a start.
     steady_for: Duration,
     quota: Option<Quota>,
@@ -63,8 +91,14 @@ impl CpuController {
             || self.tenants.values().any(|it| it.quota.is_some())
     }
 
-    pub fn quotas(&self) -> Vec<(TenantId, f64)> {
-        self.tenants.iter().filter_map(|(&id, tenant)| Some((id, tenant.quota?.in_force))).collect()
+    pub fn reading(&self) -> CpuReading {
+        let of = |(&tenant, it): (_, &Tenant)| TenantCpu {
+            tenant,
+            used: it.usage,
+            quota: it.quota.map(|quota| quota.in_force),
+        };
+        let tenants = self.tenants.iter().map(of).collect();
+        CpuReading { cores: self.cores, idle: self.idle, in_use: (self.cores - self.idle).max(0.0), tenants }
     }
 
     /// Returns the quotas that change. `None` lifts one.
@@ -95,11 +129,13 @@ impl CpuController {
     fn observe(&mut self, elapsed: Duration, idle: f64, samples: &[CpuSample]) {
         const NEGLIGIBLE_CORES: f64 = 1e-3;
         let kept = (-elapsed.div_duration_f64(SMOOTHING_TIME)).exp();
+        let sustained = (-elapsed.div_duration_f64(SUSTAINED_TIME)).exp();
         self.idle = self.idle * kept + idle * (1.0 - kept);
         self.tenants.retain(|_, tenant| {
             (tenant.usage, tenant.starts) = (tenant.usage * kept, 0.0);
+            tenant.sustained *= sustained;
             tenant.steady_for += elapsed;
-            tenant.quota.is_some() || tenant.usage > NEGLIGIBLE_CORES
+            tenant.quota.is_some() || tenant.usage.max(tenant.sustained) > NEGLIGIBLE_CORES
         });
         let known = samples.iter().filter(|it| it.concurrency_limit > 0);
         let busiests_limit =
@@ -111,12 +147,14 @@ impl CpuController {
                 weight: 1.0,
                 usage: sample.cores * kept,
                 starts: 0.0,
+                sustained: 0.0,
                 steady_for: Duration::ZERO,
                 quota: None,
             };
             let tenant = self.tenants.entry(sample.tenant).or_insert(first);
             tenant.usage += sample.cores * (1.0 - kept);
             (tenant.weight, tenant.starts) = (limit.into(), sample.starts.into());
+            tenant.sustained += (sample.cores + tenant.starts) * (1.0 - sustained);
             if sample.starts > 0 {
                 tenant.steady_for = Duration::ZERO;
             }
@@ -143,8 +181,14 @@ impl CpuController {
 
 impl Tenant {
     fn claim(&self) -> Claim {
-        let demand = if self.is_saturated() { f64::INFINITY } else { self.usage + self.starts };
-        Claim { demand, weight: self.weight }
+        Claim { demand: if self.is_saturated() { f64::INFINITY } else { self.demand() }, weight: self.weight }
+    }
+
+    fn demand(&self) -> f64 {
+        match self.usage + self.starts {
+            ..=SMALL_BURST => self.sustained.min(SMALL_BURST),
+            burst => burst,
+        }
     }
 
     fn is_saturated(&self) -> bool {
@@ -154,7 +198,7 @@ impl Tenant {
     fn next_quota(&self, share: f64, capacity: f64, elapsed: Duration) -> Option<Quota> {
         let next = match self.quota {
             // A quota above a tenant's mean usage would still delay its bursts, so none begins until it is needed.
-            None if self.usage <= share => return None,
+            None if self.usage.min(self.demand()) <= share => return None,
             None => Quota { target: share, in_force: share, unsaturated_for: Duration::ZERO },
             Some(last) => {
                 let target = share.min(last.target + capacity * elapsed.div_duration_f64(QUOTA_RISE_TIME));

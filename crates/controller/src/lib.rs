@@ -7,7 +7,7 @@ mod memory_reading;
 mod pids;
 pub mod tuning;
 
-pub use cpu::{CpuController, CpuSample};
+pub use cpu::{CpuController, CpuReading, CpuSample, TenantCpu, cores_for_memory};
 pub use memory::{Holding, MemoryController, MemoryDecision, MemorySample, choose_victim};
 pub use memory_reading::{MemoryReading, MemoryReadings, WorkerMemory};
 pub use pids::{PidController, PidLimits, PidReclaim, PidSample};

@@ -5,10 +5,17 @@ use std::time::Duration;
 /// How often busy tenants are sampled.
 pub const ROUND: Duration = Duration::from_millis(25);
 
+/// Lambda's ratio. Smaller functions may still use one whole core, if no other tenant wants it.
+pub(crate) const MB_PER_CORE: f64 = 1769.0;
+
 /// With the kernel's usual 100 ms, a tenant with a quota would take every core for the first part of each period.
 pub const QUOTA_PERIOD: Duration = Duration::from_millis(20);
 /// The time constant of the moving averages of CPU usage.
 pub(crate) const SMOOTHING_TIME: Duration = Duration::from_millis(60);
+/// A tenant that wants no more cores than this counts with only its mean over the time below. The kernel's weights serve
+/// such a burst well, and it is over before a quota could fall, let alone rise again.
+pub(crate) const SMALL_BURST: f64 = 2.5;
+pub(crate) const SUSTAINED_TIME: Duration = Duration::from_secs(1);
 /// The part of the cores that is shared among tenants, however much the platform and other programs use.
 pub(crate) const MIN_CAPACITY: f64 = 0.75;
 /// No quota is above this part of the capacity. It would free little, and still delay its tenant's bursts.

@@ -147,3 +147,20 @@ fn endless_starts_keep_a_tenant_with_a_low_limit_from_only_three_quarters_of_the
     let got = Machine::new().run(10.0, &[load(10, EVERYTHING), Load { starts: 32, ..load(20_000, 4.0) }]);
     assert!(got[0] > 6.2, "{got:?}");
 }
+
+#[test]
+fn a_light_neighbours_bursts_leave_no_cores_of_a_small_worker_idle() {
+    let mut controller = CpuController::new(2.0);
+    for round in 0..400 {
+        // It has a start, and then a run, in every second.
+        let (cores, starts) = [(0.8, 1), (0.6, 0)].get(round % 40).copied().unwrap_or_default();
+        let sample = |tenant, cores, starts| CpuSample {
+            tenant: TenantId(tenant),
+            concurrency_limit: 1000,
+            cores,
+            starts,
+        };
+        let changes = controller.decide(ROUND, 0.0, &[sample(0, 2.0 - cores, 0), sample(1, cores, starts)]);
+        assert_eq!(changes, [], "in round {round}");
+    }
+}

@@ -28,6 +28,8 @@ pub const EVICTION_COST: Duration = ms(250);
 pub const SLOW_WORKER_MARGIN: Duration = ms(5);
 /// So is one for new starts for this long after a start failed by its own fault, unless another succeeds.
 pub const FAILING_FOR: Duration = ms(10_000);
+/// A host's report of a queue for cores holds for this long, which is a little over two heartbeats.
+pub const CORE_QUEUE_LIFE: Duration = ms(60);
 
 // Allowances that follow demand.
 

@@ -51,6 +51,11 @@ impl Run {
         self.lease.end.min(arrived + self.budget)
     }
 
+    /// Whether it is a queued event or a trigger's, and not a caller's. Only their budgets leave room for a start beside the timeout.
+    pub fn is_event(&self, timeout: Duration) -> bool {
+        self.budget > timeout
+    }
+
     pub fn is_too_late(&self, arrived: Time, now: Time) -> bool {
         now >= self.deadline(arrived).min(self.start_by)
     }
@@ -78,7 +83,7 @@ pub enum Refusal {
     Overbooked,
     /// The sandbox that the owner had in mind is gone.
     Gone,
-    /// The machine lacks the memory for another sandbox or the disk for its code, or has too many waiting to start.
+    /// The machine lacks the memory for another sandbox or the disk for its code, or has too many waiting to start or for a core.
     NoRoom,
     CodeUnavailable,
     /// The sandbox could not be made, through no fault of the function.

@@ -64,6 +64,20 @@ pub enum HostEvent {
         echo: Time,
         stamp: Time,
     },
+    /// The longest of its worker's queues for cores. It comes with each heartbeat for as long as there are any. Since version 12.
+    CoreQueues(Vec<CoreQueue>),
+}
+
+pub const MAX_CORE_QUEUES: usize = 64;
+
+/// A version whose invokes are delayed because its tenant lacks cores on a worker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CoreQueue {
+    pub version: VersionId,
+    /// By how much the next would be.
+    pub wait: Duration,
+    /// The next would be refused.
+    pub is_full: bool,
 }
 
 /// What a seat that is not leased stands for.

@@ -30,8 +30,6 @@ const MIN_TEMPLATE_CORES: f64 = 9.0;
 const CAP_PERIOD: Duration = Duration::from_millis(100);
 /// A sandbox that has its cap can seem to use this much more, because of where the measurements fall in the periods.
 const CAP_TOLERANCE: f64 = 1.1;
-/// Lambda's ratio. Smaller functions may still use one whole core, if no other tenant wants it.
-const MB_PER_CORE: f64 = 1769.0;
 
 // A sandbox's states. Each round takes an idle one a step further, and an invoke makes it busy again.
 const BUSY: u8 = 0;
@@ -88,11 +86,6 @@ struct Record {
     measured: Option<(Instant, Duration)>,
 }
 
-/// How many cores a sandbox with this much memory may keep busy.
-pub fn cpu_share(memory_mb: u32) -> f64 {
-    (f64::from(memory_mb) / MB_PER_CORE).max(1.0)
-}
-
 impl Freezer {
     pub fn start(wait_meter: WaitMeter) -> Self {
         let (sender, requests) = mpsc::channel();
@@ -107,7 +100,8 @@ impl Freezer {
         cgroup.set_reusable(true);
         self.wait_meter.admit(&cgroup);
         let shared = Arc::new(Shared { cgroup, state: BUSY.into(), thawed_at_us: 0.into() });
-        let cores = cpu_share(memory_mb).max(if is_template { MIN_TEMPLATE_CORES } else { 0.0 });
+        let cores =
+            controller::cores_for_memory(memory_mb).max(if is_template { MIN_TEMPLATE_CORES } else { 0.0 });
         let freezer_handle = FreezerHandle { shared, freezer: self.requests.clone() };
         freezer_handle.ask(Request::Admit(Record {
             shared: Arc::downgrade(&freezer_handle.shared),

@@ -11,7 +11,6 @@ use init::{
 };
 use model::{Language, LogStream, Version};
 
-use crate::freezer::cpu_share;
 use crate::runtime::InstalledRuntime;
 use crate::template::Mode;
 
@@ -241,7 +240,7 @@ fn thread_count(version: &Version) -> u32 {
 }
 
 fn cpu_count(version: &Version) -> u32 {
-    cpu_share(version.memory_mb).ceil() as u32
+    controller::cores_for_memory(version.memory_mb).ceil() as u32
 }
 
 /// Where Lambda has programs look for the runtime's files, the function's and the layers'.

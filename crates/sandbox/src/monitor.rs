@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use linux::cgroup::{OwnedCgroup, RunWaits};
+use linux::cgroup::{OwnedCgroup, RunWaits, ThreadState};
 
 use crate::template::FamilyMember;
 
@@ -53,9 +53,9 @@ impl Monitor {
         self.cgroup.members().map_or(0, |members| members.len())
     }
 
-    /// Whether it is running or waits for a core. It blocks.
-    pub fn is_runnable(&self) -> bool {
-        self.cgroup.has_runnable_thread()
+    /// How many are running or wait for a core, up to the number given. It blocks.
+    pub fn runnable_threads(&self, at_most: usize) -> usize {
+        self.cgroup.count_threads(ThreadState::Runnable, at_most)
     }
 
     /// Kills all of its processes, and a run in it ends as the platform's failure. It waits for the kernel's cgroup lock.

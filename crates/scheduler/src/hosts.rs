@@ -77,6 +77,11 @@ impl Hosts {
         self.step(host, out, |host, effects| host.tell_owner(news, effects));
     }
 
+    pub fn tell_owners(&mut self, news: &HostEvent, out: &mut Vec<WorkerEffect>) {
+        self.hosts.values().for_each(|host| host.tell_owner(news.clone(), &mut self.effects));
+        self.pass_on_messages(out);
+    }
+
     /// Returns what the order requires of the pools.
     pub fn handle(
         &mut self,

@@ -122,9 +122,9 @@ impl Ledger {
         }
     }
 
-    pub fn set_cpu_quotas(&mut self, quotas: &[(TenantId, f64)]) {
+    pub fn set_cpu_quotas(&mut self, quotas: impl Iterator<Item = (TenantId, f64)>) {
         self.cpu_quotas.clear();
-        self.cpu_quotas.extend(quotas.iter().map(|&(tenant, cores)| (tenant, cores.ceil() as usize)));
+        self.cpu_quotas.extend(quotas.map(|(tenant, cores)| (tenant, cores.ceil() as usize)));
     }
 
     fn expire_permit(&mut self, id: SandboxId) {

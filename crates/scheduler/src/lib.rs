@@ -2,9 +2,11 @@
 //!
 //! A seat is only a permit to hold one sandbox of a version. The sandboxes themselves belong to that version's
 //! `pool`, which spans all of the worker's `hosts`. The `ledger` charges each of them to a tenant. `starts` decides
-//! which sandbox is started next, `waiters` when an invoke has waited too long, `templates` which versions are cloned,
-//! and `memory` what is evicted.
+//! which sandbox is started next, `waiters` when an invoke has waited too long, `admission` when a run has a core,
+//! `templates` which versions are cloned, and `memory` what is evicted.
 
+mod admission;
+mod held;
 mod hosts;
 mod ledger;
 mod memory;
@@ -17,6 +19,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use admission::Admission;
+pub use admission::{RunSample, SampleRequest};
 pub use controller::MemoryReading;
 use hosts::Hosts;
 pub use hosts::Seat;
@@ -48,6 +52,7 @@ pub struct Scheduler {
     pools: Table<VersionId, SandboxPool>,
     ledger: Ledger,
     starts: Starts,
+    admission: Admission,
     memory: Memory,
     /// The languages for which a template that has not imported the handler is worth building.
     cloned_languages: Vec<Language>,
@@ -132,12 +137,13 @@ impl Scheduler {
             pools: Table::default(),
             ledger: Ledger::new(config.start_permits),
             starts: Starts::default(),
+            admission: Admission::default(),
             memory: Memory::default(),
             cloned_languages: config.cloned_languages,
         }
     }
 
-    /// Checks a lease (rule 1). Returns an idle sandbox for it, or `None` if it must wait for
+    /// Checks a lease (rule 1). Returns an idle sandbox for it, or `None` if it lacks one or a core, and must wait for
     /// [`WorkerEffect::Assign`] or [`WorkerEffect::Fail`].
     pub fn admit(
         &mut self,
@@ -160,14 +166,23 @@ impl Scheduler {
         let deadline = run.deadline(now);
         let held = self.hosts.admit(lease, deadline.min(callers_deadline(run)), now, out)?;
         let pool = self.pools.get_mut(&lease.version);
+        let version = pool.as_ref().map(|pool| &pool.version).or(run.start.as_ref());
+        let waiter = Waiter::new(seat, now, deadline, version.is_some_and(|it| run.is_event(it.timeout())));
+        let cold = pool.as_ref().map_or(0, |pool| pool.waiters.len());
+        if !self.admission.has_room(lease.version, cold, waiter.is_event, now) {
+            self.hosts.finish(seat, held, now, out);
+            return Err(Refusal::NoRoom);
+        }
         if let Some(pool) = pool.filter(|_| held.version() == Some(lease.version)) {
             pool.lease_seat(seat);
             pool.tenant_limit = Some(lease.tenant_limit);
             if let Some(sandbox) = pool.take_idle() {
+                let wait = Wait { is_warm: true, ..Wait::default() };
+                let has_begun = self.admission.enter(lease.version, waiter.with(sandbox, wait), now);
                 if !matches!(held, SeatState::Idle { .. }) {
                     self.settle(lease.version, now, out);
                 }
-                return Ok(Some(sandbox));
+                return Ok(has_begun.then_some(sandbox));
             }
         } else {
             let version = match self.version_to_start(run, deadline - now) {
@@ -180,7 +195,7 @@ impl Scheduler {
             self.remove_seat(seat, held, StopReason::EvictedForSeat, now, out);
             self.queue_start(&version, lease.host, false, now, out).tenant_limit = Some(lease.tenant_limit);
         }
-        self.await_sandbox(lease.version, Waiter::new(seat, now, deadline), now, out);
+        self.await_sandbox(lease.version, waiter, now, out);
         Ok(None)
     }
 
@@ -196,7 +211,8 @@ impl Scheduler {
     ) {
         self.pool(run.lease.version).busy -= 1;
         self.destroy(dead, StopReason::Broken, out);
-        let waiter = Waiter::new(Seat::of(&run.lease), arrived, run.deadline(arrived));
+        let is_event = run.is_event(self.pool(run.lease.version).version.timeout());
+        let waiter = Waiter::new(Seat::of(&run.lease), arrived, run.deadline(arrived), is_event);
         self.await_sandbox(run.lease.version, waiter, now, out);
     }
 
@@ -220,19 +236,17 @@ impl Scheduler {
         out: &mut Vec<WorkerEffect>,
     ) {
         let (seat, version) = (Seat::of(lease), lease.version);
+        self.admission.end(sandbox, now);
+        self.release_held(now, out);
         let pool = self.pool(version);
         pool.busy -= 1;
         pool.last_used = now;
         let holds = match end {
             RunEnd::Reusable => {
-                pool.idle.push((sandbox, now));
-                if pool.waiters.is_empty() {
-                    pool.ready_seats.push(seat);
-                    return self.hosts.finish(seat, SeatState::Idle { version, since: now }, now, out);
+                if self.reuse(seat, version, sandbox, now, out) {
+                    self.settle(version, now, out);
                 }
-                // The first waiter gets this sandbox, and the seat takes over that waiter's start.
-                pool.starting_seats.push(seat);
-                SeatState::Starting { version }
+                return;
             }
             RunEnd::TimedOut if self.memory.admits(lease.claim.tenant) => {
                 let version = self.pool(version).version.clone();
@@ -242,10 +256,32 @@ impl Scheduler {
             RunEnd::TimedOut | RunEnd::Broken => SeatState::Empty,
         };
         self.hosts.finish(seat, holds, now, out);
-        if end != RunEnd::Reusable {
-            self.destroy(sandbox, StopReason::Broken, out);
-        }
+        self.destroy(sandbox, StopReason::Broken, out);
         self.settle(version, now, out);
+    }
+
+    /// Frees a seat, and makes its invoke's sandbox idle. Returns whether others wait, so that the pool must be settled.
+    fn reuse(
+        &mut self,
+        seat: Seat,
+        version: VersionId,
+        sandbox: SandboxId,
+        now: Time,
+        out: &mut Vec<WorkerEffect>,
+    ) -> bool {
+        let pool = self.pool(version);
+        pool.idle.push((sandbox, now));
+        let is_awaited = !pool.waiters.is_empty();
+        let holds = if is_awaited {
+            // The first waiter gets this sandbox, and the seat takes over that waiter's start.
+            pool.starting_seats.push(seat);
+            SeatState::Starting { version }
+        } else {
+            pool.ready_seats.push(seat);
+            SeatState::Idle { version, since: now }
+        };
+        self.hosts.finish(seat, holds, now, out);
+        is_awaited
     }
 
     /// An idle sandbox or a template has been found dead. Does nothing if an invoke is using it.
@@ -270,6 +306,7 @@ impl Scheduler {
     /// `delay` is how late the worker's event loop has lately been.
     pub fn tick(&mut self, delay: Duration, now: Time, out: &mut Vec<WorkerEffect>) {
         self.ledger.expire_permits(now);
+        self.review_held(now, out);
         self.begin_starts(now, out);
         self.expire_waiters(now, out);
         let (start_wait, is_failing) = (self.start_wait(), self.is_failing(now));
@@ -397,6 +434,7 @@ impl Scheduler {
 
     fn destroy(&mut self, id: SandboxId, reason: StopReason, out: &mut Vec<WorkerEffect>) {
         self.ledger.close(id);
+        self.admission.forget(id);
         out.push(WorkerEffect::Destroy(id, reason));
     }
 
@@ -408,7 +446,7 @@ impl Scheduler {
 
     fn restore_invariants(&mut self, version: VersionId, now: Time, out: &mut Vec<WorkerEffect>) {
         let Some(pool) = self.pools.get_mut(&version) else { return };
-        pool.serve_waiters(None, now, out);
+        pool.serve_waiters(None, &mut self.admission, now, out);
         pool.match_seats(&mut self.hosts, now, out);
         self.starts.note_backlog(pool);
         let needless_successor = pool.successor.take_if(|_| pool.template.ready().is_none());

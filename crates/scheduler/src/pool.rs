@@ -12,6 +12,7 @@ use lease::Time;
 use model::{TemplateNotes, Version};
 use protocol::SeatState;
 
+use crate::admission::Admission;
 use crate::hosts::{Hosts, Seat};
 use crate::templates::Template;
 use crate::waiters::{ServiceRate, Waiter};
@@ -36,7 +37,7 @@ pub struct SandboxPool {
     pub tenant_limit: Option<u32>,
     /// With when each became idle. The most recent is last, and is used next, so that surplus sandboxes age out.
     pub idle: Vec<(SandboxId, Time)>,
-    /// How many sandboxes invokes are using.
+    /// How many sandboxes invokes are using, or keep while they wait for a core.
     pub busy: usize,
     /// Starts that are waiting for a permit, oldest first.
     pub queued: VecDeque<QueuedStart>,
@@ -120,13 +121,22 @@ impl SandboxPool {
 
     /// Gives idle sandboxes to the invokes that have waited longest. `began` is when the start of the newest idle
     /// sandbox began, if that start has just ended.
-    pub fn serve_waiters(&mut self, began: Option<Time>, now: Time, out: &mut Vec<WorkerEffect>) {
+    pub fn serve_waiters(
+        &mut self,
+        began: Option<Time>,
+        admission: &mut Admission,
+        now: Time,
+        out: &mut Vec<WorkerEffect>,
+    ) {
         while let Some(&waiter) = self.waiters.front()
             && let Some(sandbox) = self.take_idle()
         {
             self.waiters.pop_front();
             self.service_rate.note_served(self.waiters.len(), now);
-            out.push(WorkerEffect::Assign(waiter.seat, sandbox, waiter.wait(self.fetched_at, began, now)));
+            let wait = waiter.wait(self.fetched_at, began, now);
+            if admission.enter(self.version.id, waiter.with(sandbox, wait), now) {
+                out.push(WorkerEffect::Assign(waiter.seat, sandbox, wait));
+            }
         }
     }
 

@@ -125,12 +125,6 @@ impl Scheduler {
         self.ledger.retake_permit(id);
     }
 
-    /// The tenants whose CPU is limited now, and to how many cores. A quota protects the others, so they need not wait for
-    /// such a tenant's starts. But those take the kernel's locks outside the quota, so it limits their number too.
-    pub fn set_cpu_quotas(&mut self, quotas: &[(TenantId, f64)]) {
-        self.ledger.set_cpu_quotas(quotas);
-    }
-
     /// A start has ended. On success, `result` is the new sandbox's or template's memory in bytes.
     pub fn started(
         &mut self,
@@ -151,7 +145,7 @@ impl Scheduler {
             Err(StartError::Platform(refusal)) => self.starts.note_refusal(refusal, now),
             Err(_) => {}
         }
-        let pool = self.pool(version);
+        let pool = self.pools.get_mut(&version).expect("a version that has a start has a pool");
         if pool.template.building() == Some(id) {
             self.template_built(version, id, result.map(drop), now, out);
             return self.settle(version, now, out);
@@ -167,7 +161,7 @@ impl Scheduler {
         match result {
             Ok(_) => {
                 pool.idle.push((id, now));
-                pool.serve_waiters(Some(start.began), now, out);
+                pool.serve_waiters(Some(start.began), &mut self.admission, now, out);
             }
             Err(StartError::Init(outcome)) => self.start_failed(version, Failure::Init(outcome), now, out),
             Err(StartError::Platform(refusal)) => {
@@ -303,6 +297,7 @@ impl Scheduler {
             return Some(Job::Template);
         }
         match pool.template {
+            _ if self.admission.is_holding(pool.version.id) && !pool.queued.front()?.is_provisioned => None,
             // Prewarms wait to be cloned. Invokes do not wait, because the build may be slow or may fail.
             Template::Building { .. } if pool.version.snap_start && !pool.is_awaited() => None,
             _ if pool.is_awaited() => pool.queued.front().map(|_| Job::Sandbox),

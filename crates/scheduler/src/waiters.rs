@@ -9,6 +9,7 @@ use lease::tuning::{REFUSAL_MARGIN, UNCLAIMED_START_TIMEOUT, queue_timeout};
 use model::{Version, VersionId};
 use protocol::{Refusal, SeatState};
 
+use crate::admission::Ready;
 use crate::hosts::Seat;
 use crate::ledger::Ledger;
 use crate::pool::{QueuedStart, SandboxPool};
@@ -17,6 +18,7 @@ use crate::{Failure, SandboxId, Scheduler, WorkerEffect};
 #[derive(Clone, Copy, Debug, Hash)]
 pub struct Waiter {
     pub seat: Seat,
+    pub is_event: bool,
     arrived: Time,
     deadline: Time,
 }
@@ -29,6 +31,10 @@ pub struct Wait {
     pub in_queue: Duration,
     /// For the clone or the init of the sandbox that it got.
     pub for_start: Duration,
+    /// For a core, once it had its sandbox.
+    pub for_core: Duration,
+    /// It waited for nothing else, so it is no cold start.
+    pub is_warm: bool,
 }
 
 /// How fast a pool's queue moves, whether by new sandboxes or by those that other invokes have finished with.
@@ -57,14 +63,20 @@ impl ServiceRate {
 }
 
 impl Waiter {
-    pub fn new(seat: Seat, arrived: Time, deadline: Time) -> Self {
-        Self { seat, arrived, deadline }
+    pub fn new(seat: Seat, arrived: Time, deadline: Time, is_event: bool) -> Self {
+        Self { seat, is_event, arrived, deadline }
+    }
+
+    pub fn with(self, sandbox: SandboxId, wait: Wait) -> Ready {
+        let Self { seat, is_event, arrived, deadline } = self;
+        Ready { seat, sandbox, wait, is_event, arrived, deadline }
     }
 
     pub fn wait(&self, fetched_at: Option<Time>, start_began: Option<Time>, now: Time) -> Wait {
         let for_code = fetched_at.unwrap_or(now) - self.arrived;
         let for_start = start_began.map_or(Duration::ZERO, |began| now - began.max(self.arrived));
-        Wait { for_code, in_queue: (now - self.arrived).saturating_sub(for_code + for_start), for_start }
+        let in_queue = (now - self.arrived).saturating_sub(for_code + for_start);
+        Wait { for_code, in_queue, for_start, ..Wait::default() }
     }
 
     /// `position` is its place in the pool's queue, which says whether a start under way is meant for it.

@@ -19,6 +19,7 @@ mod pids;
 mod relayed_connections;
 mod run;
 mod run_queue;
+mod run_samples;
 mod runtimes;
 mod starts;
 mod stopping;

@@ -8,8 +8,8 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::FutureExt;
 use lease::time::{PLACEMENT_LINK_SILENCE, WORKER_LINK_SILENCE};
-use model::{NodeConfig, PlacementId, Role};
-use protocol::{FromWorker, Refusal, Reply, Run, Ticket, ToWorker, WorkerRequest};
+use model::{NodeConfig, PlacementId, ProtocolVersion, Role};
+use protocol::{FromHost, FromWorker, HostEvent, Refusal, Reply, Run, Ticket, ToWorker, WorkerRequest};
 use rustc_hash::FxHashMap;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::spawn_local;
@@ -28,6 +28,7 @@ const CALLER_LINK: Limits = Limits { max_buffered_bytes: 128 << 20, silence: WOR
 /// Large results leave this much of a caller's link to small ones.
 const KEPT_FOR_SMALL_REPLIES: usize = CALLER_LINK.max_buffered_bytes / 2;
 const SMALL_REPLY_BYTES: usize = 64 << 10;
+const CORE_QUEUES_FROM: ProtocolVersion = ProtocolVersion(12);
 
 pub async fn serve<B: Backend>(
     worker: Rc<Worker<B>>,
@@ -82,7 +83,13 @@ async fn follow<B: Backend>(
             }
         }))
     });
-    worker.state.borrow_mut().placements.insert(placement, Box::new(move |message| sender.send(message)));
+    let send = move |message: &FromWorker| {
+        let is_new = matches!(message, FromWorker::Host(FromHost { news: HostEvent::CoreQueues(_), .. }));
+        if !is_new || sender.version() >= CORE_QUEUES_FROM {
+            sender.send(message);
+        }
+    };
+    worker.state.borrow_mut().placements.insert(placement, Box::new(send));
     let error = loop {
         match receiver.recv().await {
             Ok(ToWorker::Host(message)) => {

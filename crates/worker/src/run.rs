@@ -214,6 +214,7 @@ impl<B: Backend> Worker<B> {
             let timeout = self.timeout_of(run);
             let in_start = wait.map_or(Duration::ZERO, |wait: Wait| {
                 delay_in_start(ready - arrived, sandbox.monitor().init_within_last(wait.for_start), timeout)
+                    .max(wait.for_core)
             });
             let stalled = self.stalls.total(began.into()).saturating_sub(stalled_before + ORDINARY_DELAY);
             let delay = delay_on_its_way(run, timeout) + stalled.max(in_start + (began - ready));
@@ -239,11 +240,12 @@ impl<B: Backend> Worker<B> {
                 break (watch, began, result);
             }
         };
+        let is_cold = wait.is_some_and(|wait| !wait.is_warm);
         // This must come before the seat is freed, or the next run could seem to overlap this one.
         if let RunResult::Ended(verdict) = &result
             && let Some(version) = self.state.borrow().scheduler.version(run.lease.version)
         {
-            count(version, run, verdict, wait.is_some());
+            count(version, run, verdict, is_cold);
         }
         let outcome = result.outcome();
         let (worker, lease) = (self.clone(), run.lease);
@@ -272,14 +274,14 @@ impl<B: Backend> Worker<B> {
         };
         let outcome = outcome.ok_or(Failure::Refused(Refusal::Expired))?;
 
-        let Wait { for_code, in_queue, for_start } = wait.unwrap_or_default();
+        let Wait { for_code, in_queue, for_start, for_core, .. } = wait.unwrap_or_default();
         let timing = WorkerTiming {
             total_us: micros(queued + (ended - arrived)),
-            queue_us: micros(queued + in_queue),
+            queue_us: micros(queued + in_queue + for_core),
             code_us: micros(for_code),
             start_us: micros(for_start),
         };
-        Ok(Outcome { cold_start_us: wait.map(|_| micros(began - arrived)), timing, ..outcome })
+        Ok(Outcome { cold_start_us: is_cold.then(|| micros(began - arrived)), timing, ..outcome })
     }
 
     async fn receive_payload(&self, run: &mut Run, payload: Rc<FollowingPayload>, deadline: Time) -> bool {
@@ -301,6 +303,7 @@ impl<B: Backend> Worker<B> {
         self.step(|state, out| {
             state.entries.get_mut(&id).expect("a sandbox in use is never destroyed").body =
                 Body::Idle(sandbox);
+            state.note_run_cpu(id, now);
             state.scheduler.finish(lease, id, end, now, out);
         });
         now

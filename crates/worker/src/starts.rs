@@ -75,6 +75,7 @@ impl<B: Backend> Worker<B> {
             let Some(entry) = state.entries.get_mut(&id) else { return };
             let bytes = result.map(|(monitor, body)| {
                 entry.body = body;
+                state.scheduler.note_start_cpu(id, monitor.cpu_time(), now());
                 entry.monitor.insert(monitor).memory_bytes()
             });
             state.scheduler.started(id, bytes, now(), out);
@@ -98,7 +99,10 @@ impl<B: Backend> Worker<B> {
         let needs_cpu = async || {
             let (monitor, is_awaited) =
                 (monitor(), self.state.borrow().request_awaiting(version, id).is_some());
-            is_awaited && spawn_blocking(|| monitor.is_some_and(|it| it.is_runnable())).await.unwrap_or(false)
+            is_awaited
+                && spawn_blocking(|| monitor.is_some_and(|it| it.runnable_threads(1) > 0))
+                    .await
+                    .unwrap_or(false)
         };
         // One that downloads is runnable now and then too.
         let keeps_needing_cpu = async || {

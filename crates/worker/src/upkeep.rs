@@ -1,4 +1,4 @@
-//! What a worker does unasked: it sends heartbeats, clears away dead sandboxes, renews its leases on private networks, and watches its memory and pids.
+//! What a worker does unasked: it sends heartbeats, clears away dead sandboxes, renews its leases on private networks, and watches its runs, memory and pids.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -23,6 +23,7 @@ impl<B: Backend> Worker<B> {
     pub fn start_upkeep(self: &Rc<Self>) {
         spawn_local(self.clone().send_heartbeats());
         spawn_local(self.clone().sweep());
+        spawn_local(self.clone().sample_runs());
         spawn_local(self.clone().watch_memory());
         spawn_local(self.clone().watch_pids());
         spawn_local(self.clone().ask_for_networks());
@@ -44,7 +45,7 @@ impl<B: Backend> Worker<B> {
             self.schedule(|scheduler, now, out| {
                 scheduler.set_store_reachable(self.backend.is_store_reachable());
                 scheduler.set_short_of_disk(self.backend.is_short_of_disk());
-                scheduler.set_cpu_quotas(&self.backend.cpu_quotas());
+                scheduler.set_cpu(&self.backend.cpu());
                 is_failing.set(u8::from(scheduler.is_failing(now)));
                 scheduler.tick(delay, now, out);
             });

@@ -2,6 +2,7 @@
 //!
 //! An invoke gets an idle sandbox if there is one, else a start that is already under way, else a new start. A new
 //! start goes to the best of a few hosts ("the power of d choices"), by how soon it is expected to be ready there.
+//! Hosts on which the version's invokes wait for cores come after all others, and get none while their queues are full.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -50,14 +51,26 @@ impl Owner {
                 )
             })
         };
+        let queues = self.core_queues.of(resolved.version.id);
+        let queue_at = |index| queues.and_then(|queues| queues.at(index));
+        let is_open = |index| queue_at(index).is_none_or(|queue| !queue.is_full) && is_allowed(index);
+        let without_queue =
+            among(&|index| queue_at(index).is_none() && is_allowed(index) && is_trusted(index));
+        let trusted = without_queue
+            .or_else(|| queues.and_then(|_| among(&|index| is_open(index) && is_trusted(index))));
         // A host that callers complain of is chosen last, but chosen (rule 7).
-        let trusted = among(&|index| is_allowed(index) && is_trusted(index));
-        match trusted.or_else(|| among(&|index| !is_trusted(index) && is_allowed(index))) {
+        match trusted.or_else(|| among(&|index| !is_trusted(index) && is_open(index))) {
             Some(id) => Ok(id),
             None if !hosts.clone().any(is_allowed) => Err(Denial::NotNow),
+            None if self.lacks_cores(resolved.version.id) => Err(Denial::Because(InvokeError::OutOfCapacity)),
             None if self.is_below_its_share(resolved.claim.tenant) => Err(Denial::Crowded),
             None => Err(Denial::Because(InvokeError::OutOfCapacity)),
         }
+    }
+
+    /// An invoke of such a version that finds no seat is refused at once. It has no time to spare for waiting here too.
+    pub(super) fn lacks_cores(&self, version: VersionId) -> bool {
+        self.core_queues.of(version).is_some_and(|queues| queues.is_any_full())
     }
 
     /// Whether a host is [trusted](Self::trusted_hosts), and has not refused this invoke.
@@ -128,7 +141,8 @@ impl Owner {
         let cost = |index| {
             let without_template = if has_template(index) { Duration::ZERO } else { template_cost };
             let eviction = if self.seats.is_full(index) { EVICTION_COST } else { Duration::ZERO };
-            self.expected_start_delay(index, version.tenant) + without_template + eviction
+            let for_core = self.core_queues.wait(version.id, index);
+            self.expected_start_delay(index, version.tenant) + without_template + eviction + for_core
         };
         choices.sort_by_cached_key(|&index| {
             (self.members[index].capacity.is_out_of_memory, cost(index), self.seats.resident(index))

@@ -107,8 +107,9 @@ impl Owner {
                 if denial != Denial::NotNow {
                     self.failed_searches.increment(version);
                 }
-                let may_wait =
-                    denial == Denial::Because(InvokeError::OutOfCapacity) && self.seats.take_retry(version);
+                let may_wait = denial == Denial::Because(InvokeError::OutOfCapacity)
+                    && !self.lacks_cores(version)
+                    && self.seats.take_retry(version);
                 return Err(Setback::Denied(if may_wait { Denial::Crowded } else { denial }));
             }
         };

@@ -50,6 +50,7 @@ impl Owner {
             HostEvent::TemplateEvicted(version) => self.templates.note_eviction(version),
             HostEvent::ClockShown { echo, .. } => self.clock_shown(index, echo, context),
             HostEvent::LevelsStored(serial) => self.levels_stored(index, serial),
+            HostEvent::CoreQueues(queues) => self.core_queues.hear(index, queues, context.now),
         }
     }
 

@@ -2,7 +2,7 @@
 //!
 //! Each module adds one concern to [`Owner`]. Read them in this order:
 //!
-//! - an invoke: `grant`, by the limits in `accounts`, with a `choice` from `seats`, counted in `work`, and perhaps an `eviction`; `recount` before a 429; `sweep` afterwards;
+//! - an invoke: `grant`, by the limits in `accounts`, with a `choice` from `seats` that avoids `core_queues`, counted in `work`, and perhaps an `eviction`; `recount` before a 429; `sweep` afterwards;
 //! - hosts: `member`, `hearing`, `host_clock`, `suspicion`;
 //! - a takeover: `leader_lease`, `witness`, `unreported`, `recording`, `roster`, `demand`, `backlog`;
 //! - starts ahead of demand: `prewarm`, `alias_move`, `provisioning`, `templates`;
@@ -12,6 +12,7 @@ mod accounts;
 mod alias_move;
 mod backlog;
 mod choice;
+mod core_queues;
 mod demand;
 mod eviction;
 mod grant;
@@ -90,6 +91,7 @@ pub struct Owner {
     seats: Seats,
     /// Since the last tick.
     failed_searches: Table<model::VersionId, u32>,
+    core_queues: core_queues::CoreQueues,
     suspicion: suspicion::Suspicion,
     prewarmer: Prewarmer,
     shifts: alias_move::Shifts,
@@ -151,6 +153,7 @@ impl Owner {
             ring: Vec::new(),
             seats: Seats::default(),
             failed_searches: Table::default(),
+            core_queues: core_queues::CoreQueues::default(),
             suspicion: suspicion::Suspicion::default(),
             prewarmer: Prewarmer::default(),
             shifts: alias_move::Shifts::default(),
@@ -248,6 +251,7 @@ impl Owner {
         self.accounts.expire_left_behind(&self.catalog, self.recorder.in_flight(), context.now);
         self.tend_levels(context);
         self.failed_searches.clear();
+        self.core_queues.expire(context.now);
         self.prewarmer.expire(context.now);
         self.provision(context);
         self.maintain_templates(context);

@@ -141,7 +141,8 @@ impl Owner {
                 // A ramp's spare is of no use late. A provisioned sandbox is, and it gets its tenant's turn at a permit.
                 let is_in_time = purpose == Purpose::Provisioning
                     || purpose == Purpose::Trial
-                    || self.start_wait(index, version.tenant) < MAX_PREWARM_WAIT;
+                    || self.start_wait(index, version.tenant) < MAX_PREWARM_WAIT
+                        && self.core_queues.wait(version.id, index).is_zero();
                 (has_template || !needs_template) && is_in_time && self.takes_prewarm(index, version, spread)
             };
             let within = |spread| {

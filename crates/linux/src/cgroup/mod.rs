@@ -165,21 +165,22 @@ impl Cgroup {
         Ok(listing.lines().filter_map(|pid| Pid::from_raw(pid.parse().ok()?)).collect())
     }
 
-    /// Whether any of its threads is running or waits for a core. It blocks.
-    pub fn has_runnable_thread(&self) -> bool {
-        self.has_thread(ThreadState::Runnable)
+    /// It blocks.
+    pub fn has_thread(&self, state: ThreadState) -> bool {
+        self.count_threads(state, 1) > 0
     }
 
     /// It blocks.
-    pub fn has_thread(&self, state: ThreadState) -> bool {
-        let is_in_state = |thread: &str| {
+    pub fn count_threads(&self, state: ThreadState, at_most: usize) -> usize {
+        let is_in_state = |thread: &&str| {
             let stat = fs::read(format!("/proc/{thread}/task/{thread}/stat")).unwrap_or_default();
             // The state follows the thread's name, which may hold any bytes.
             stat.rsplit(|&byte| byte == b')')
                 .next()
                 .is_some_and(|rest| rest.starts_with(&[b' ', state as u8]))
         };
-        read(&self.unified, "cgroup.threads").is_ok_and(|threads| threads.lines().any(is_in_state))
+        read(&self.unified, "cgroup.threads")
+            .map_or(0, |threads| threads.lines().filter(is_in_state).take(at_most).count())
     }
 
     /// Kills the processes of a cgroup that has no children one by one, which needs no lock that others hold. It blocks

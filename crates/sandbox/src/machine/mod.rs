@@ -398,9 +398,8 @@ impl Machine {
         self.0.resources.memory.starved()
     }
 
-    /// The tenants that are throttled for using more than their shares, and to how many cores.
-    pub fn cpu_quotas(&self) -> Vec<(TenantId, f64)> {
-        self.0.resources.cpu_quotas.lock().expect("nothing panics while holding it").clone()
+    pub fn cpu(&self) -> controller::CpuReading {
+        self.0.resources.cpu.lock().expect("nothing panics while holding it").clone()
     }
 
     /// What one tenant must give up, while the worker is short of pids.

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use controller::tuning::{QUOTA_PERIOD, ROUND};
-use controller::{CpuController, CpuSample};
+use controller::{CpuController, CpuReading, CpuSample};
 use model::TenantId;
 use rustix::thread::{CpuSet, sched_getaffinity};
 
@@ -18,6 +18,8 @@ pub(super) struct CpuSharing {
     workers_on_machine: f64,
     /// The cores on which the worker and its sandboxes may run.
     allowed: CpuSet,
+    /// How many of them a container's quota lets it use at once.
+    usable: f64,
     last_round: Instant,
     idle_time: Duration,
 }
@@ -32,20 +34,32 @@ impl CpuSharing {
             controller: CpuController::new(f64::from(allowed.count()) / workers_on_machine),
             workers_on_machine,
             allowed,
+            usable: std::thread::available_parallelism()?.get() as f64,
             last_round: Instant::now(),
             idle_time: idle_time_of(&allowed)?,
         })
     }
 
     /// Returns when it is next due.
-    pub fn run_if_due(&mut self, tenants: &mut Tenants, quotas: &Mutex<Vec<(TenantId, f64)>>) -> Instant {
+    pub fn run_if_due(&mut self, tenants: &mut Tenants, reading: &Mutex<CpuReading>) -> Instant {
         let now = Instant::now();
         if now >= self.last_round + ROUND {
             let elapsed = now - std::mem::replace(&mut self.last_round, now);
             complain(self.run(elapsed, tenants));
-            *quotas.lock().expect("nothing panics while holding it") = self.controller.quotas();
+            *reading.lock().expect("nothing panics while holding it") = self.reading();
         }
         self.last_round + ROUND
+    }
+
+    /// Idle cores go to whichever worker wants them, so for admission each counts them all.
+    fn reading(&self) -> CpuReading {
+        let reading = self.controller.reading();
+        let used: f64 = reading.tenants.iter().map(|tenant| tenant.used).sum();
+        CpuReading {
+            cores: reading.cores.min(self.usable / self.workers_on_machine),
+            idle: (reading.idle * self.workers_on_machine).min(self.usable - used).max(0.0),
+            ..reading
+        }
     }
 
     fn run(&mut self, elapsed: Duration, tenants: &mut Tenants) -> anyhow::Result<()> {

@@ -14,7 +14,7 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use controller::{PidLimits, PidReclaim};
+use controller::{CpuReading, PidLimits, PidReclaim};
 use cpu::CpuSharing;
 use linux::cgroup::OwnedCgroup;
 use memory::MemorySharing;
@@ -31,7 +31,7 @@ const IDLE_AFTER: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub(crate) struct Resources {
     pub tenants: Mutex<HashMap<TenantId, Weak<OwnedCgroup>>>,
-    pub cpu_quotas: Mutex<Vec<(TenantId, f64)>>,
+    pub cpu: Mutex<CpuReading>,
     pub memory: MemoryStatus,
     pub first_pid_limit: AtomicU64,
     pub pid_reclaim: Mutex<Option<PidReclaim>>,
@@ -94,7 +94,7 @@ impl Sampler {
         let reclaim = self.pids.run(&self.root, &mut self.tenants);
         resources.first_pid_limit.store(self.pids.first_limit(), Relaxed);
         *resources.pid_reclaim.lock().expect("nothing panics while holding it") = reclaim;
-        memory_due.min(self.cpu.run_if_due(&mut self.tenants, &resources.cpu_quotas))
+        memory_due.min(self.cpu.run_if_due(&mut self.tenants, &resources.cpu))
     }
 
     /// Returns whether a tenant has arrived, or has woken with little memory to spare.

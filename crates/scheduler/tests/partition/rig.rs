@@ -251,6 +251,18 @@ impl Rig {
         self.wait(Duration::from_secs(1));
     }
 
+    /// As a host does with each heartbeat while it lasts.
+    pub fn report_core_queue(
+        &mut self,
+        Lease { host, incarnation, epoch, version, .. }: Lease,
+        is_full: bool,
+    ) {
+        let news =
+            HostEvent::CoreQueues(vec![CoreQueue { version, wait: Duration::from_millis(300), is_full }]);
+        let message = FromHost { host, incarnation, partition: Some(PARTITION), epoch: Some(epoch), news };
+        self.at_placement(|placement, now, out| placement.hear(PARTITION, message, now, out));
+    }
+
     pub fn end_hanging_inits(&mut self) {
         self.hanging_inits.clear();
         self.end_starts();

@@ -111,7 +111,7 @@ fn an_init_keeps_its_permit_until_it_blocks() {
 #[test]
 fn a_throttled_tenants_starts_leave_every_permit_to_others() {
     let mut rig = Rig::new();
-    rig.step(|scheduler, _, _| scheduler.set_cpu_quotas(&[(TenantId(1), 0.5)]));
+    rig.step(|scheduler, _, _| scheduler.set_cpu(&with_quota(Some(0.5))));
     stampede(&mut rig, 0..10, 1, 1);
     assert_eq!(rig.starts.len(), PERMITS);
 
@@ -123,11 +123,11 @@ fn a_throttled_tenants_starts_leave_every_permit_to_others() {
 #[test]
 fn a_throttled_tenant_has_a_permit_for_each_core_of_its_quota() {
     let mut rig = Rig::with_permits(8);
-    rig.step(|scheduler, _, _| scheduler.set_cpu_quotas(&[(TenantId(1), 2.5)]));
+    rig.step(|scheduler, _, _| scheduler.set_cpu(&with_quota(Some(2.5))));
     stampede(&mut rig, 0..10, 1, 1);
     assert_eq!(rig.starts.len(), 3);
 
-    rig.step(|scheduler, _, _| scheduler.set_cpu_quotas(&[]));
+    rig.step(|scheduler, _, _| scheduler.set_cpu(&with_quota(None)));
     rig.wait(ms(1));
 
     assert_eq!(rig.starts.len(), 8);
@@ -277,4 +277,10 @@ fn a_tenants_slow_template_builds_do_not_keep_its_permits_from_its_invokes() {
     rig.wait(MAX_PERMIT_TIME);
 
     assert!(is_starting(&rig, 99));
+}
+
+/// For the first tenant.
+fn with_quota(quota: Option<f64>) -> controller::CpuReading {
+    let tenants = vec![controller::TenantCpu { tenant: TenantId(1), used: 0.0, quota }];
+    controller::CpuReading { tenants, ..Default::default() }
 }

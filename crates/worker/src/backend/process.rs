@@ -79,9 +79,9 @@ pub trait Monitor: Clone + Send + 'static {
         0
     }
 
-    /// Whether it is running or waits for a core. It may block.
-    fn is_runnable(&self) -> bool {
-        false
+    /// How many are running or wait for a core, up to the number given. It may block.
+    fn runnable_threads(&self, _at_most: usize) -> usize {
+        0
     }
 
     /// It may block.

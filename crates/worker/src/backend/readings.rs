@@ -1,7 +1,6 @@
 //! What a worker's machine has, and how much of that is left.
 
-use controller::{MemoryReading, PidReclaim};
-use model::TenantId;
+use controller::{CpuReading, MemoryReading, PidReclaim};
 
 pub trait Readings {
     /// How many cores its sandboxes can count on.
@@ -10,9 +9,9 @@ pub trait Readings {
     /// How many starts may use the CPU at once.
     fn start_permits(&self) -> usize;
 
-    /// The tenants that are throttled for using more than their shares, and to how many cores.
-    fn cpu_quotas(&self) -> Vec<(TenantId, f64)> {
-        Vec::new()
+    /// It shows no cores if sandboxes take no CPU, and no run then waits for one.
+    fn cpu(&self) -> CpuReading {
+        CpuReading::default()
     }
 
     /// `None` if sandboxes take no memory. The worker's `payload_bytes` count as theirs. `accounted` is the sum of all

@@ -104,8 +104,8 @@ impl Monitor for sandbox::Monitor {
         self.tasks()
     }
 
-    fn is_runnable(&self) -> bool {
-        self.is_runnable()
+    fn runnable_threads(&self, at_most: usize) -> usize {
+        self.runnable_threads(at_most)
     }
 
     fn kill(&self) {

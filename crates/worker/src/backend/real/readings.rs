@@ -1,7 +1,6 @@
 //! The kernel's figures for this machine and its cgroups.
 
-use controller::{MemoryReading, MemoryReadings, WorkerMemory};
-use model::TenantId;
+use controller::{CpuReading, MemoryReading, MemoryReadings, WorkerMemory};
 
 use super::Real;
 use crate::backend::Readings;
@@ -16,8 +15,8 @@ impl Readings for Real {
         self.cores.saturating_sub(1).max(2)
     }
 
-    fn cpu_quotas(&self) -> Vec<(TenantId, f64)> {
-        self.machine.cpu_quotas()
+    fn cpu(&self) -> CpuReading {
+        self.machine.cpu()
     }
 
     fn memory(&self, payload_bytes: u64, accounted: Option<u64>) -> Option<MemoryReading> {

@@ -1,0 +1,92 @@
+//! Many invokes at once, whose needs are not yet known or have just changed.
+
+use crate::machine::*;
+
+#[test]
+fn of_a_burst_of_dear_events_only_those_begin_that_can_finish() {
+    let (mut machine, mail) = (Machine::new(2, 1), function(0, 0, 3));
+    (0..150).for_each(|_| machine.invoke(&mail, computing(0.5), true));
+
+    machine.run_until(0.5, &[]);
+    assert_eq!(machine.count(&mail, End::Refused) + machine.running(), 150);
+
+    machine.run_until(4.0, &[]);
+    assert!(machine.count(&mail, End::Served) >= 2 && machine.count(&mail, End::TimedOut) == 0);
+}
+
+#[test]
+fn runs_that_sleep_fill_a_host_whatever_its_cores() {
+    let (mut machine, checkout) = (Machine::new(2, 1), function(0, 0, 30));
+    let ramp = Traffic {
+        version: checkout.clone(),
+        handler: sleeping(10.0),
+        per_s: 50.0,
+        during: 0.0..9.0,
+        is_event: false,
+    };
+    machine.run_until(9.5, &[ramp]);
+    assert!(machine.running() > 400);
+
+    machine.run_until(20.0, &[]);
+    machine.burst(400, &checkout, sleeping(10.0));
+    assert_eq!((machine.running(), machine.count(&checkout, End::Refused)), (400, 0));
+}
+
+#[test]
+fn a_step_that_fits_is_served_though_its_starts_fill_the_cores() {
+    let (mut machine, checkout) = (Machine::new(32, 1), function(0, 0, 30));
+    let handler = Handler { computes: 0.008, ..sleeping(1.0) };
+
+    machine.run_until(
+        6.0,
+        &[Traffic { version: checkout.clone(), handler, per_s: 1600.0, during: 0.0..4.0, is_event: false }],
+    );
+
+    assert_eq!(machine.count(&checkout, End::Served), machine.records.len());
+}
+
+#[test]
+fn a_run_that_really_times_out_keeps_no_later_one_from_beginning() {
+    let (mut machine, checkout) = (Machine::new(2, 1), function(0, 0, 3));
+    machine.burst(1, &checkout, sleeping(0.0));
+    machine.run_until(0.1, &[]);
+    for second in [3.2, 6.4] {
+        machine.burst(1, &checkout, computing(60.0));
+        machine.run_until(second, &[]);
+    }
+    assert_eq!(machine.count(&checkout, End::TimedOut), 2);
+
+    machine.burst(60, &checkout, sleeping(1.0));
+    machine.run_until(10.0, &[]);
+
+    assert_eq!(machine.count(&checkout, End::Served), 61);
+}
+
+#[test]
+fn a_burst_that_is_small_for_the_machine_is_served_while_other_programs_take_nearly_all_of_it() {
+    let (mut machine, checkout) = (Machine::new(8, 1), function(0, 0, 30));
+    let handler = Handler { computes: 0.01, ..sleeping(0.5) };
+    machine.burst(150, &checkout, handler);
+    machine.run_until(3.0, &[]);
+
+    machine.speed = 0.5;
+    machine.run_until(4.0, &[]);
+    machine.burst(100, &checkout, handler);
+    machine.run_until(20.0, &[]);
+
+    assert_eq!(machine.count(&checkout, End::Served), 250);
+}
+
+#[test]
+fn tenants_whose_runs_never_end_keep_out_no_newcomer() {
+    let (mut machine, newcomer) = (Machine::new(2, 1), function(100, 100, 3));
+    (0..20).for_each(|id| machine.burst(1, &function(id, id, 900), computing(800.0)));
+    machine.run_until(5.0, &[]);
+
+    for second in 6..16 {
+        machine.burst(1, &newcomer, computing(0.02));
+        machine.run_until(second.into(), &[]);
+    }
+
+    assert_eq!(machine.count(&newcomer, End::Served), 10);
+}
