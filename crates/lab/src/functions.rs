@@ -342,7 +342,11 @@ impl Lab {
         let packages = match handler {
             Handler::Checkout => Some(self.options.packages.zip(runtime).await?),
             Handler::Django | Handler::FastApi => Some(self.options.packages.zip_with_frameworks().await?),
-            Handler::Probe | Handler::Printing | Handler::Hostile | Handler::Streaming => None,
+            Handler::Probe
+            | Handler::Computing
+            | Handler::Printing
+            | Handler::Hostile
+            | Handler::Streaming => None,
             Handler::Fastify => Some(self.options.packages.zip_with_fastify().await?),
         };
         let zip = tokio::task::spawn_blocking(move || {

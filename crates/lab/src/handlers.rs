@@ -22,6 +22,8 @@ pub enum Handler {
     Probe,
     /// Also prints a line. For Python.
     Printing,
+    /// Computes in place of sleeping. For Python.
+    Computing,
     /// Also buys tickets, with real [packages](crate::packages). For Python and Node.
     Checkout,
     /// The Python checkout behind each of these web frameworks.
@@ -40,6 +42,7 @@ impl Handler {
         match self {
             Self::Probe => "probe.handler",
             Self::Printing => "printing.handler",
+            Self::Computing => "computing.handler",
             Self::Checkout => "checkout.handler",
             Self::Django => "django_checkout.handler",
             Self::FastApi => "fastapi_checkout.handler",
@@ -70,6 +73,7 @@ impl Handler {
                 vec![checkout, gateway, file!("checkout/frameworks/", "fastapi_checkout.py")]
             }
             (Self::Printing, _) => vec![file!("", "printing.py")],
+            (Self::Computing, _) => vec![file!("", "computing.py")],
             (Self::Fastify, _) => vec![
                 file!("checkout/node/", "checkout.js"),
                 file!("checkout/fastify/", "fastify_checkout.js"),

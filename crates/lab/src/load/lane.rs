@@ -122,13 +122,18 @@ fn event_loop(window: Duration) -> std::io::Result<LocalRuntime> {
 /// Applies to the calling thread. It needs root, and the run goes on without it.
 fn run_at_real_time_priority() {
     static WARNED: Once = Once::new();
-    let thread = rustix::thread::gettid().as_raw_nonzero().to_string();
-    let chrt = Command::new("chrt").args(["--fifo", "--pid", "1", &thread]).output();
-    if !chrt.is_ok_and(|chrt| chrt.status.success()) {
+    if !take_real_time_priority() {
         WARNED.call_once(|| {
             eprintln!("The generator runs at ordinary priority, so a busy machine may delay it.")
         });
     }
+}
+
+/// Returns whether the calling thread now has it.
+pub fn take_real_time_priority() -> bool {
+    let thread = rustix::thread::gettid().as_raw_nonzero().to_string();
+    let chrt = Command::new("chrt").args(["--fifo", "--pid", "1", &thread]).output();
+    chrt.is_ok_and(|chrt| chrt.status.success())
 }
 
 impl Lane {

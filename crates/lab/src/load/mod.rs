@@ -17,6 +17,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use anyhow::Result;
+pub use lane::take_real_time_priority;
 use model::KeyPair;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
@@ -91,6 +92,8 @@ pub struct Call {
     pub order: bool,
     /// Asks where the time went, and keeps a [`Detail`] of each success.
     pub detailed: bool,
+    /// In an open stream, a client that fails sends a new invoke up to so many times, after a random backoff.
+    pub retries: u8,
 }
 
 /// A log-normal distribution with a ceiling.
@@ -153,6 +156,7 @@ impl Call {
             event: None,
             order: function.spec.handler.is_checkout(),
             detailed: false,
+            retries: 0,
         }
     }
 

@@ -4,6 +4,7 @@ use std::rc::Rc;
 
 use anyhow::Result;
 use rand::Rng;
+use rand::distr::StandardUniform;
 use rand::rngs::SmallRng;
 use rand_distr::Exp1;
 use rand_distr::weighted::WeightedAliasIndex;
@@ -21,6 +22,8 @@ const MIN_SLEEP_US: u64 = 100;
 /// Its delay still counts in the added wait, which runs from when an invoke was due.
 const BEHIND_US: u64 = 10_000;
 const MAX_IN_A_ROW: usize = 1024;
+/// The longest wait before a first retry, as in AWS's SDK for JavaScript.
+const FIRST_BACKOFF_S: f64 = 0.1;
 
 /// Starts this lane's share of one stream's invokes.
 pub async fn follow(lane: Rc<Lane>, index: usize, start_us: u64, mut rng: SmallRng) -> Result<()> {
@@ -59,7 +62,19 @@ pub async fn follow(lane: Rc<Lane>, index: usize, start_us: u64, mut rng: SmallR
                     spawn_local(yield_now()).await?;
                 }
                 let (lane, call) = (lane.clone(), lane.sample(&*popularity));
-                tasks.spawn(async move { lane.invoke(index, call, due_us).await });
+                tasks.spawn(async move {
+                    let mut due_us = due_us;
+                    for retry in 0..=lane.plan.load.streams[index].calls[call].retries {
+                        if retry > 0 {
+                            let part: f64 = lane.sample(StandardUniform);
+                            clock::sleep(part * FIRST_BACKOFF_S * f64::from(1 << (retry - 1))).await;
+                            due_us = now_us();
+                        }
+                        if lane.invoke(index, call, due_us).await {
+                            return;
+                        }
+                    }
+                });
             }
         }
         Pace::Closed { clients, seconds } => {

@@ -43,6 +43,7 @@ async fn server(tamper: fn(&mut probe::Evidence)) -> String {
 fn burst(endpoints: Vec<String>, http1: bool, machines: usize) -> Arc<Plan> {
     let pad_bytes = Spread { median: 1000.0, sigma: 2.0, most: 200_000.0 };
     let call = Call {
+        retries: 0,
         function: 0,
         weight: 1.0,
         run_s: Spread::fixed(0.1),

@@ -14,6 +14,7 @@ mod onsale;
 mod overload;
 mod rebalance;
 mod region;
+mod saturation;
 mod stale_host;
 mod starts;
 mod streams;
@@ -60,6 +61,8 @@ pub enum Scenario {
     Leases,
     /// A front-end, an owner or a worker is offered five times what it can serve.
     Overload,
+    /// A sale whose handlers compute is up to ten times too large for its worker, among other tenants.
+    Saturation,
     /// Events, while every role is killed, paused, cut off and wiped, and beside a backlog of a million.
     Async,
     /// 100,000 schedules, of which 40,000 are due in one second, and then a dispatcher's faults.
@@ -96,6 +99,7 @@ impl Scenario {
             Self::Region => region::run(options).await?,
             Self::Leases => region::leases::run(options).await?,
             Self::Overload => overload::run(options).await?,
+            Self::Saturation => saturation::run(options).await?,
             Self::Async => events::run(options).await?,
             Self::Ticks => ticks::run(options).await?,
             Self::Disks => disks::run(options).await?,
