@@ -66,6 +66,7 @@ gone from the tree; where it was built, its file names the commit.
 - [slow-starts](slow-starts.md): a long queue of starts, and a kernel full of sandboxes.
 - [stampede](stampede.md): who waits when a sale opens, and why.
 - [region](region.md): the whole workload on many machines, and what gave way.
+- [admission](admission.md): beginning only the runs that have cores, and the designs that lost.
 - [overload](overload.md): fair queueing and backpressure at five times capacity, and why refusing is not enough.
 - [invoke-cost](invoke-cost.md): a second try at half a million a second on one machine, which gained 5%.
 - [streaming](streaming.md): flow control for streamed responses, and why a stream's start ends its call.

@@ -49,6 +49,11 @@ impl Scheduler {
         self.release_held(now, out);
     }
 
+    /// How many invokes have their sandboxes, and wait for cores.
+    pub fn held_runs(&self) -> usize {
+        self.admission.all_held()
+    }
+
     pub(super) fn release_held(&mut self, now: Time, out: &mut Vec<WorkerEffect>) {
         let mut has_released = false;
         while let Some(run) = self.admission.release(now) {

@@ -36,6 +36,7 @@ impl<B: Backend> Worker<B> {
         beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let gauge = metrics::gauge!("lanternfish_worker_delay_seconds");
         let is_failing = metrics::gauge!("lanternfish_worker_failing");
+        let held_runs = metrics::gauge!("lanternfish_worker_runs_awaiting_cores");
         let mut delay = Duration::ZERO;
         loop {
             // A moving average of how late this timer is. The cap lets a worker recover soon after a pause.
@@ -48,6 +49,7 @@ impl<B: Backend> Worker<B> {
                 scheduler.set_cpu(&self.backend.cpu());
                 is_failing.set(u8::from(scheduler.is_failing(now)));
                 scheduler.tick(delay, now, out);
+                held_runs.set(scheduler.held_runs() as f64);
             });
         }
     }

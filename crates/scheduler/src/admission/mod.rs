@@ -117,6 +117,10 @@ impl Admission {
         self.lanes.get(&version).map_or(0, |lane| lane.held.len())
     }
 
+    pub fn all_held(&self) -> usize {
+        self.holding.iter().map(|&version| self.held(version)).sum()
+    }
+
     /// The versions whose queues need to be reviewed. It is to be called once in each heartbeat.
     pub fn versions_to_review(&mut self, now: Time) -> Vec<VersionId> {
         if now >= self.next_pruning {
