@@ -3,6 +3,7 @@
 import json
 import os
 import time
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
@@ -148,13 +149,14 @@ def test_so_has_one_whose_processes_wait_for_one_another_and_for_its_own_cap(clu
 
 
 def test_a_tenant_that_keeps_crowding_a_worker_with_runs_that_spin_is_blamed_in_the_end(cluster):
-    """They sleep first, so that the worker admits them all."""
+    """They sleep first, and their function is new each time, so that the worker admits them all."""
     cluster.cli("node", "restart", "worker-0", through=["taskset", "-c", max(os.sched_getaffinity(0))])
     cluster.until_serving()
     tenant = deploy(cluster, Timeout=2)
 
     def endings():
-        return at_once(6, lambda _: ending_of(tenant, {"sleep": 0.2, "cpu": 1000}))
+        tenant.deploy(name := uuid.uuid4().hex, code=zip_of({"index.py": SOURCE}), Timeout=2)
+        return at_once(6, lambda _: ending_of(tenant, {"sleep": 0.2, "cpu": 1000}, name))
 
     eventually(lambda: endings().count(TIMED_OUT) >= 3, within=300)
 
