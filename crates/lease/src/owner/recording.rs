@@ -102,10 +102,10 @@ impl Owner {
                 self.recorder.settled_at = context.now;
             }
         }
+        self.revise_stopped(&mut write.cell, context);
         if self.leader_lease.alone_for(context.now).is_some() {
             self.revise_roster(&mut write.cell, context);
         }
-        self.revise_stopped(&mut write.cell, context);
         write.cell.follows_demand = self.can_follow_demand(&stored.cell, &write.cell, context.now);
         self.move_tenants(&mut write, context);
         (write.cell != stored.cell || !write.allowances.is_empty() || !write.homes.is_empty())
@@ -157,7 +157,7 @@ impl Owner {
         }
     }
 
-    /// A stopped host stays on the roster, since a smaller one would rest on fewer hosts and give each a larger allowance.
+    /// A stopped host stays on the roster for now, unless too many have stopped.
     fn revise_stopped(&mut self, cell: &mut PartitionRecord, context: &Context) {
         let is_alone = self.leader_lease.alone_for(context.now).is_some();
         // Only etcd can take that record back. So if most hosts are silent the fault may be ours, and none is given up.
@@ -182,7 +182,6 @@ impl Owner {
                 cell.stopped.remove(&member.host);
             }
         }
-        cell.stopped.retain(|host| cell.roster.contains(host));
     }
 
     /// Once no write is in doubt.

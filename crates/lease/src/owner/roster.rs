@@ -16,6 +16,13 @@ pub fn is_same(one: &PartitionRecord, other: &PartitionRecord) -> bool {
     one.roster == other.roster && one.ring == other.ring
 }
 
+/// Whether a takeover could come to depend on hosts that may never return, as after a scale-in. One host, or a third of them,
+/// may be restarting. A smaller roster would then only rest on fewer hosts, and give each a larger allowance.
+fn has_too_many_stopped(cell: &PartitionRecord) -> bool {
+    let (stopped, all) = (cell.stopped.len(), cell.roster.len());
+    stopped > (all / 3).max(1) || stopped == all
+}
+
 impl Owner {
     pub(super) fn adopt_roster(&mut self, context: &Context) {
         let cell = &self.catalog.cell(self.partition).cell.clone();
@@ -31,7 +38,7 @@ impl Owner {
     }
 
     pub(super) fn revise_roster(&mut self, cell: &mut PartitionRecord, context: &Context) {
-        let (on_roster, on_ring) = self.wanted_hosts(context);
+        let (on_roster, on_ring) = self.wanted_hosts(cell, context);
         let is_as_wanted = |(index, it): (_, &Member)| {
             (it.is_on_roster, it.position.is_some()) == (on_roster[index], on_ring[index])
         };
@@ -43,7 +50,11 @@ impl Owner {
         }
         // If etcd is down the write stays in doubt, and we need majorities of both rosters until it returns.
         let due_since = *self.recorder.roster_due_since.get_or_insert(context.now);
-        if self.recorder.observed_at < due_since && !self.leader_lease.confirmed_after(due_since) {
+        // But a worker exits as soon as its stop is recorded, so what follows from that stop must be in the same write.
+        let records_a_stop = !cell.stopped.is_subset(&self.catalog.cell(self.partition).cell.stopped);
+        let may_be_down =
+            self.recorder.observed_at < due_since && !self.leader_lease.confirmed_after(due_since);
+        if may_be_down && !records_a_stop {
             self.leader_lease.must_ask = true;
             return;
         }
@@ -60,15 +71,19 @@ impl Owner {
             cell.past_rosters.push(last);
         }
         cell.ring = Some(ring);
+        cell.stopped.retain(|host| cell.roster.contains(host));
     }
 
     /// Whether each member belongs on the roster, and whether on the ring.
     ///
     /// A host that takes no leases stays on the roster until its runs have ended, and its allowances are of no use meanwhile.
     /// One that is only restarting keeps them if no pool needs them, since another ring takes small pools away from their sandboxes.
-    fn wanted_hosts(&self, context: &Context) -> (Vec<bool>, Vec<bool>) {
+    fn wanted_hosts(&self, cell: &PartitionRecord, context: &Context) -> (Vec<bool>, Vec<bool>) {
+        let stopped_must_leave = has_too_many_stopped(cell);
         let stays = |(index, member): (MemberIndex, &Member)| {
-            let unwanted = member.order.is_some() || context.awake - member.heard_at > ABSENT_AFTER;
+            let unwanted = member.order.is_some()
+                || context.awake - member.heard_at > ABSENT_AFTER
+                || stopped_must_leave && cell.stopped.contains(&member.host);
             let may_be_running = self.seats.load(index).leased > 0 || self.unreported.is_charged(member.host);
             member.takes_leases() || member.is_on_roster && (!unwanted || may_be_running)
         };

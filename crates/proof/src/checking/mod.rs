@@ -34,6 +34,7 @@ enum Move {
     Invoke(Node, Name, Duration),
     Change(Change),
     Inflict(Fault),
+    InflictAll(Vec<Fault>),
     /// A timer goes off.
     Fire(Event),
     /// Time passes, and with it all that is due.
@@ -138,6 +139,7 @@ impl Scope {
                     Move::Invoke(caller, name, runs_for) => _ = world.invoke_at(caller, name, runs_for),
                     Move::Change(change) => world.change(change),
                     Move::Inflict(fault) => world.inflict(fault),
+                    Move::InflictAll(faults) => faults.into_iter().for_each(|fault| world.inflict(fault)),
                     Move::Fire(event) => world.fire(event),
                     Move::Wait(span) => world.run_for(span),
                 }

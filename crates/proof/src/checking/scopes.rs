@@ -18,6 +18,7 @@ pub const SCOPES: &[Named] = &[
     ("changes", racing_changes),
     ("move", racing_a_move),
     ("faults", faults_in_any_order),
+    ("scale-in", scaling_in),
     ("zone", losing_a_zone),
 ];
 
@@ -115,6 +116,30 @@ fn faults_in_any_order() -> Scope {
         Move::Inflict(Fault::Kill(WORKER, ms(10))),
         Move::Change(Change::Deploy { name: CHECKOUT, timeout_s: 1 }),
         Move::Change(Change::HostCommand(HostId(0), Some(HostOrder::Drain))),
+    ];
+    Scope { start, moves, most_moves: 5, interleaved: false }
+}
+
+/// Two of three workers are asked to stop, which takes them off the roster unless they have runs. They may come back, to
+/// an owner that has been deposed or to its successor.
+fn scaling_in() -> Scope {
+    let mut start = World::selling(Setup { placements: 2, workers: 3, ..Setup::default() }, 1, 6);
+    start.run_for(secs(2));
+    start.separate(&[Node::Caller(0)], &[SECOND], secs(8));
+    let leavers = vec![Node::Worker(1), Node::Worker(2)];
+    let at_once = |fault: fn(Node) -> Fault| Move::InflictAll(leavers.iter().copied().map(fault).collect());
+    let moves = vec![
+        Move::Invoke(CALLER, CHECKOUT, secs(5)),
+        Move::Invoke(Node::Caller(1), CHECKOUT, ms(100)),
+        at_once(Fault::Stop),
+        at_once(|worker| Fault::Kill(worker, ms(10))),
+        Move::Wait(ms(200)),
+        Move::Wait(ms(2100)),
+        Move::Inflict(Fault::Usurp(SECOND, PartitionId(0))),
+        Move::InflictAll(vec![
+            Fault::Deafen(FIRST, secs(5)),
+            Fault::Cut(vec![SECOND], leavers.clone(), secs(5)),
+        ]),
     ];
     Scope { start, moves, most_moves: 5, interleaved: false }
 }

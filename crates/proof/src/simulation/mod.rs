@@ -29,6 +29,8 @@ const GREEDY: [Name; 3] = [name(2, "a"), name(2, "b"), name(3, "c")];
 pub const SEEDS_WITH_ZONES: Range<u64> = 250_000_000..500_000_000;
 /// In these, workers are also stopped in the ordinary way.
 pub const SEEDS_WITH_STOPS: Range<u64> = 500_000_000..1_000_000_000;
+/// In these, which are the last of those, most workers are also stopped at once.
+pub const SEEDS_WITH_SCALE_INS: Range<u64> = 900_000_000..SEEDS_WITH_STOPS.end;
 /// In these, and in as many at the end of every further so many seeds, the nodes are on several machines.
 pub const SEEDS_ON_MACHINES: Range<u64> = 40_000_000..50_000_000;
 /// From this seed on, every function asks to be run again when its host is lost.
@@ -84,7 +86,8 @@ pub fn simulate(seed: u64, traced: bool) -> Result<Tally, Violation> {
         return zones::simulate(seed, traced);
     }
     let mut world = populate(seed, traced);
-    let faults = storm::rage(&mut world, SEEDS_WITH_STOPS.contains(&seed));
+    let faults =
+        storm::rage(&mut world, SEEDS_WITH_STOPS.contains(&seed), SEEDS_WITH_SCALE_INS.contains(&seed));
     recovery::expect(&mut world);
     Tally::of(world, faults)
 }
@@ -208,6 +211,12 @@ mod tests {
     #[test]
     fn no_seed_with_stops_breaks_a_promise() {
         sweep(SEEDS_WITH_STOPS.start..SEEDS_WITH_STOPS.start + 100)
+            .unwrap_or_else(|failure| panic!("{failure}"));
+    }
+
+    #[test]
+    fn no_seed_with_scale_ins_breaks_a_promise() {
+        sweep(SEEDS_WITH_SCALE_INS.start..SEEDS_WITH_SCALE_INS.start + 60)
             .unwrap_or_else(|failure| panic!("{failure}"));
     }
 

@@ -35,11 +35,12 @@ pub const BLOWS: [Blow; 17] = [
 ];
 
 /// Returns the number of blows struck.
-pub fn rage(world: &mut World, has_stops: bool) -> u64 {
+pub fn rage(world: &mut World, has_stops: bool, has_scale_ins: bool) -> u64 {
     // Each storm has only some kinds of blow. With all of them at once, too little is running to go wrong.
     let mut blows: Vec<Blow> = BLOWS.into_iter().filter(|_| world.luck.percent(40)).collect();
     blows.extend([change as Blow, world.luck.pick(&BLOWS)]);
     blows.extend(if has_stops { &[stop as Blow; 2][..] } else { &[] });
+    blows.extend(if has_scale_ins { &[scale_in as Blow; 2][..] } else { &[] });
     let gaps = world.luck.pick::<&[u64]>(&[&[5, 100, 1000], &[5, 400, 4000], &[0, 0, 20, 3000]]);
     let calm = world.luck.span(&[500, 3000, 3000]);
     world.run_for(calm);
@@ -71,6 +72,23 @@ fn stop(world: &mut World) {
     world.run_for(grace);
     let fault = Fault::Kill(worker, span(world));
     world.inflict(fault);
+}
+
+/// The same for most workers at once, and often with the loss of a placement node soon afterwards.
+fn scale_in(world: &mut World) {
+    let leavers: Vec<_> =
+        (0..world.setup.workers).map(Node::Worker).filter(|_| world.luck.percent(60)).collect();
+    leavers.iter().for_each(|&worker| world.inflict(Fault::Stop(worker)));
+    let grace = world.luck.span(&[50, 500, 3000]);
+    world.run_for(grace);
+    for worker in leavers {
+        let fault = Fault::Kill(worker, span(world));
+        world.inflict(fault);
+    }
+    if world.luck.percent(50) {
+        let fault = Fault::Kill(placement(world), span(world));
+        world.inflict(fault);
+    }
 }
 
 fn pause(world: &mut World) {

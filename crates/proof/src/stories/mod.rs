@@ -35,6 +35,8 @@ mod routine;
 #[cfg(test)]
 mod sales;
 #[cfg(test)]
+mod scaling_in;
+#[cfg(test)]
 mod second_runs;
 #[cfg(test)]
 mod succeeding;
