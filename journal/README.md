@@ -190,6 +190,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [metrics_and_internal_names_are_readable](bugs/metrics_and_internal_names_are_readable.md): Metrics need no key, and functions resolve internal names
 - [moving_tenant_gets_503](bugs/moving_tenant_gets_503.md): A tenant that is moving can get 503
 - [old_images_cannot_open_their_output](bugs/old_images_cannot_open_their_output.md): Images with an old glibc, or none, could not open `/dev/stdout`
+- [replacing_workers_makes_every_frontend_unready](bugs/replacing_workers_makes_every_frontend_unready.md): Replacing the workers made every front-end unready
+- [scaling_in_then_owner_restart_stops_partition](bugs/scaling_in_then_owner_restart_stops_partition.md): A scale-in, and then the owner's restart, stopped a partition
 - [handler_outlives_timeout_on_full_machine](bugs/handler_outlives_timeout_on_full_machine.md): On a machine that was short of memory, a function passed its limit
 - [overrun_lease_kills_every_sandbox](bugs/overrun_lease_kills_every_sandbox.md): One overrun lease cost a worker every tenant's sandboxes
 - [own_error_is_hidden_on_a_full_worker](bugs/own_error_is_hidden_on_a_full_worker.md): On a full worker with cgroup v1, a handler's own error becomes `OutcomeUnknown`

@@ -75,7 +75,7 @@ impl Gateway {
             trusted_proxies: config.settings.frontend_trusted_proxies.clone(),
             memory: Memory::new(config.settings.frontend_thread_memory_mb << 20),
             stalls: watch_stalls(),
-            steering: Steering::new(mirror.clone(), &config.topology),
+            steering: Steering::new(mirror.clone()),
             directory: Directory::new(mirror),
             keys: Keys::new(&config.topology.region),
             invokes: Invokes::new(config, Links::new(config, &identity, link_thread), events),

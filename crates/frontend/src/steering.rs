@@ -1,13 +1,12 @@
 //! Steers functions' calls away from a front-end that is cut off. They pass through no load balancer that would do so.
 
-use std::net::SocketAddr;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use catalog::Mirror;
-use model::{Role, Time, Topology};
+use model::{Role, Time};
 use wire::PeerLinks;
 
 /// Nothing but another event shows that the stores are in reach again.
@@ -19,12 +18,11 @@ static LACKS_STORES_UNTIL: AtomicU64 = AtomicU64::new(0);
 
 pub struct Steering {
     mirror: Mirror,
-    placement_nodes: Vec<SocketAddr>,
 }
 
 impl Steering {
-    pub fn new(mirror: Mirror, topology: &Topology) -> Self {
-        Self { mirror, placement_nodes: topology.addresses(Role::Placement) }
+    pub fn new(mirror: Mirror) -> Self {
+        Self { mirror }
     }
 
     /// Whether another front-end may do better.
@@ -36,7 +34,7 @@ impl Steering {
     }
 
     pub fn lacks_owners(&self) -> bool {
-        let links = PeerLinks::to(&self.placement_nodes);
+        let links = PeerLinks::to(Role::Placement);
         links.linked == 0 && links.not_running < links.all
     }
 }

@@ -8,6 +8,7 @@ mod client_delay;
 mod hedge;
 mod large_payloads;
 pub mod lineage;
+mod live_workers;
 mod owners;
 mod relay_lease;
 mod retry_budget;
@@ -44,7 +45,7 @@ const AUTHORIZE_AGAIN_AFTER: Duration = Duration::from_millis(20);
 /// One thread's links to every placement node and worker. It must live where `spawn_local` works.
 pub struct Invoker {
     owners: Rc<Owners>,
-    workers: Workers,
+    workers: Rc<Workers>,
     retry_budgets: RetryBudgets,
     deadlines: Deadlines,
 }

@@ -17,9 +17,11 @@ use model::{
 };
 use protocol::*;
 use rustc_hash::FxHashMap;
+use tokio::sync::watch;
 use tokio::task::spawn_local;
 use wire::{BusyPoller, Identity, Limits, Receiver, Sender};
 
+use crate::live_workers::LiveWorkers;
 use crate::tallies::Tallies;
 use crate::tickets::Tickets;
 
@@ -32,13 +34,15 @@ const MIN_POLLED_ACQUIRES_PER_S: u32 = 3000;
 const MAX_POLLED_LEASE_TIME: Duration = Duration::from_millis(1);
 
 /// A placement node's position in the topology.
-type NodeIndex = usize;
+pub type NodeIndex = usize;
 
 pub struct Owners {
     state: RefCell<State>,
     pub tallies: RefCell<Tallies>,
     placement_nodes: usize,
-    workers: usize,
+    pub live_workers: watch::Sender<LiveWorkers>,
+    /// How many workers this thread keeps links to.
+    pub workers: Cell<usize>,
     warm_lease_seconds: Histogram,
     last_lease_time: Cell<Duration>,
     poller: Rc<BusyPoller>,
@@ -120,7 +124,8 @@ impl Owners {
             state: RefCell::default(),
             tallies: RefCell::default(),
             placement_nodes: topology.with_role(Role::Placement).count(),
-            workers: topology.with_role(Role::Worker).count(),
+            live_workers: Default::default(),
+            workers: Cell::default(),
             warm_lease_seconds,
             last_lease_time: Cell::default(),
             poller: BusyPoller::start(MIN_POLLED_ACQUIRES_PER_S),
@@ -233,7 +238,7 @@ impl Owners {
     /// Tells every placement node, now and on any later link, if our view of a worker has changed.
     pub fn warn(&self, worker: SocketAddr, reach: &Reach) {
         let State { links, warnings, .. } = &mut *self.state.borrow_mut();
-        for request in warnings.revise(worker, reach, self.workers) {
+        for request in warnings.revise(worker, reach, self.workers.get()) {
             tracing::info!(?request, "our view of a worker changed");
             links.values().for_each(|link| link.send(&request));
         }
@@ -268,8 +273,12 @@ impl Owners {
                 Response::Held(ticket) => state.release_slot(ticket, true),
                 Response::Machines(addresses) => _ = model::learn_added_machines(&addresses),
                 Response::Watched(tenants) => self.tallies.borrow_mut().watch(tenants),
+                Response::Workers { joined, left } => {
+                    self.live_workers.send_modify(|live| live.hear(node, &joined, &left))
+                }
             }
         }
+        self.live_workers.send_modify(|live| live.link_lost(node));
         let mut state = self.state.borrow_mut();
         state.links.remove(&node);
         for waiting in state.questions.values_mut().filter_map(Progress::waiting) {

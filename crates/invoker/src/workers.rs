@@ -17,6 +17,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::{spawn_local, yield_now};
 use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 use wire::{Identity, Limits, Receiver, Sender, now};
 
 use crate::large_payloads::{LargePayloads, SMALL_PAYLOAD_BYTES, SentPayload};
@@ -31,6 +32,9 @@ const LIMITS: Limits = Limits { max_buffered_bytes: 256 << 20, silence: WORKER_L
 const HEADROOM_BYTES: usize = 1 << 20;
 /// An invoke that has waited this long for its link gives its lease back, and takes a fresh one.
 const MAX_WAIT_FOR_LINK: Duration = Duration::from_millis(250);
+/// A worker that is on no list and has no link is forgotten after this long. A takeover empties the lists for less.
+const FORGET_AFTER: Duration = Duration::from_secs(5);
+const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 const LINK_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 pub struct Workers {
@@ -39,63 +43,101 @@ pub struct Workers {
     frontend: Option<SocketAddr>,
     sends_events: bool,
     owners: Rc<Owners>,
-    workers: RefCell<FxHashMap<SocketAddr, Rc<Worker>>>,
+    workers: RefCell<FxHashMap<SocketAddr, KnownWorker>>,
+}
+
+struct KnownWorker {
+    worker: Rc<Worker>,
+    /// Each holds the worker.
+    tasks: [AbortOnDropHandle<()>; 4],
+    gone_since: Option<Instant>,
+}
+
+impl KnownWorker {
+    fn is_in_use(&self) -> bool {
+        self.worker.state.borrow().link.is_some() || Rc::strong_count(&self.worker) > 1 + self.tasks.len()
+    }
 }
 
 impl Workers {
     /// Dials every known worker now, so that no invoke waits for a handshake.
-    pub fn connect(identity: &Identity, config: &NodeConfig, owners: &Rc<Owners>) -> Self {
+    pub fn connect(identity: &Identity, config: &NodeConfig, owners: &Rc<Owners>) -> Rc<Self> {
         let frontend = (config.node.role == Role::Frontend).then_some(config.node.address);
-        let workers = Self {
+        let workers = Rc::new(Self {
             identity: identity.clone(),
             frontend,
             sends_events: config.node.role == Role::Dispatcher,
             owners: owners.clone(),
             workers: RefCell::default(),
-        };
+        });
         for address in config.topology.addresses(Role::Worker) {
             workers.at(address);
         }
+        spawn_local(workers.clone().follow_live_list());
         workers
     }
 
     pub fn at(&self, address: SocketAddr) -> Rc<Worker> {
-        self.workers.borrow_mut().entry(address).or_insert_with(|| self.dial(address)).clone()
+        self.workers.borrow_mut().entry(address).or_insert_with(|| self.dial(address)).worker.clone()
+    }
+
+    /// Dials the workers that join, and forgets those that have gone. So readiness and health count only the ones that there are.
+    async fn follow_live_list(self: Rc<Self>) {
+        let mut live = self.owners.live_workers.subscribe();
+        loop {
+            live.borrow_and_update().iter().for_each(|address| _ = self.at(address));
+            self.workers.borrow_mut().retain(|&address, known| {
+                let has_gone = !known.is_in_use() && live.borrow().has_gone(address);
+                known.gone_since = has_gone.then(|| known.gone_since.unwrap_or_else(Instant::now));
+                let stays = known.gone_since.is_none_or(|since| since.elapsed() < FORGET_AFTER);
+                if !stays {
+                    tracing::info!(%address, "a worker has gone");
+                    // No probe could take a warning back, if another worker were to get its address.
+                    self.owners.warn(address, &Reach::default());
+                }
+                stays
+            });
+            self.owners.workers.set(self.workers.borrow().len());
+            _ = timeout(REVIEW_INTERVAL, live.changed()).await;
+        }
     }
 
     pub fn is_kept_only_elsewhere(&self, payload: &Bytes, address: SocketAddr) -> bool {
         let keeps = |worker: &Rc<Worker>| worker.state.borrow().large_payloads.may_be_kept(payload);
         payload.len() > SMALL_PAYLOAD_BYTES
             && !keeps(&self.at(address))
-            && self.workers.borrow().values().any(keeps)
+            && self.workers.borrow().values().any(|known| keeps(&known.worker))
     }
 
     pub fn answering_share(&self) -> f64 {
         let workers = self.workers.borrow();
-        let answers = |worker: &&Rc<Worker>| {
-            let state = worker.state.borrow();
+        let answers = |known: &&KnownWorker| {
+            let state = known.worker.state.borrow();
             state.link.is_some() && !state.reach.is_mute()
         };
         workers.values().filter(answers).count() as f64 / workers.len().max(1) as f64
     }
 
-    fn dial(&self, address: SocketAddr) -> Rc<Worker> {
+    fn dial(&self, address: SocketAddr) -> KnownWorker {
         let owners = self.owners.clone();
         let state = State { window: self.sends_events.then(SendWindow::default), ..State::default() }.into();
         let (answered, doubted, watched, silences) = Default::default();
         let worker = Rc::new(Worker { address, owners, state, answered, doubted, watched, silences });
         let (linked, identity, frontend) = (worker.clone(), self.identity.clone(), self.frontend);
-        spawn_local(async move {
+        let keep_linked = async move {
             let session = async |sender: Sender<WorkerRequest>, receiver| {
                 frontend.inspect(|&address| sender.send(&WorkerRequest::Introduce(address)));
                 linked.session(sender, receiver).await
             };
-            wire::keep_linked(&identity, address, LIMITS, session).await
-        });
-        spawn_local(worker.clone().probe_while_doubted());
-        spawn_local(worker.clone().ping_while_watched());
-        spawn_local(worker.clone().tidy_up());
-        worker
+            wire::keep_linked(&identity, address, LIMITS, session).await;
+        };
+        let tasks = [
+            spawn_local(keep_linked),
+            spawn_local(worker.clone().probe_while_doubted()),
+            spawn_local(worker.clone().ping_while_watched()),
+            spawn_local(worker.clone().tidy_up()),
+        ];
+        KnownWorker { worker, tasks: tasks.map(AbortOnDropHandle::new), gone_since: None }
     }
 }
 

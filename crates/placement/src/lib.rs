@@ -7,6 +7,7 @@ mod balancing;
 mod catch_up;
 mod gauges;
 mod links;
+mod live_workers;
 mod machines;
 mod mailbox;
 mod node;

@@ -15,6 +15,7 @@ use tokio::time::sleep;
 use wire::{Limits, Stream};
 
 use crate::links::{Input, Links};
+use crate::live_workers::{self, Listing};
 use crate::machines;
 use crate::node::Node;
 use crate::tuning::MAX_READ_IN_A_ROW;
@@ -27,6 +28,7 @@ pub async fn caller(links: &Links, topology: &Topology, stream: Stream) {
     let polls_queues = stream.peer().role == model::Role::Dispatcher;
     let (sender, mut receiver) = wire::link(stream, LIMITS);
     let _announcing = polls_queues.then(|| machines::announce(&sender, Response::Machines));
+    let _listing = live_workers::announce(&sender);
     let caller = CallerId(links.next_id().0);
     links.callers.borrow_mut().insert(caller, sender);
     links.hear(Input::CallerJoined(caller, zone));
@@ -61,6 +63,7 @@ pub async fn worker(links: &Links, topology: &Topology, stream: Stream) {
 
     let _announcing = machines::announce(&sender, ToWorker::Machines);
     let mut told_version = None;
+    let mut listing = None;
     let partitions: FxHashMap<HostId, PartitionId> =
         hosts.iter().map(|host| (host.id, host.partition)).collect();
     while let Ok(message) = receiver.recv().await
@@ -74,6 +77,9 @@ pub async fn worker(links: &Links, topology: &Topology, stream: Stream) {
         match message {
             FromWorker::Host(message) => {
                 let Some(&partition) = partitions.get(&message.host) else { break };
+                if let HostEvent::Report(report) = &message.news {
+                    listing.get_or_insert_with(|| Listing::new(report.worker));
+                }
                 links.hear(Input::News(link, partition, message));
             }
             FromWorker::AskForNetworks { stamp, tenants } if tenants.len() <= MAX_TENANTS_IN_QUESTION => {

@@ -93,6 +93,11 @@ pub enum Response {
     /// Addresses from which nodes have linked. They are closed to tenants.
     Machines(Vec<std::net::IpAddr>),
     OldRuns(Ticket, u32),
+    /// A change to this node's list of the workers that may be leased. The list is empty when the link begins.
+    Workers {
+        joined: Vec<SocketAddr>,
+        left: Vec<SocketAddr>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -54,7 +54,7 @@ pub struct Identity(Arc<Inner>);
 
 struct Inner {
     role: Role,
-    names: HashMap<SocketAddr, String>,
+    listed: HashMap<SocketAddr, (Role, String)>,
     remote: (TlsConnector, TlsAcceptor),
     local: (TlsConnector, TlsAcceptor),
     to_engine: TlsConnector,
@@ -106,7 +106,7 @@ impl Identity {
         };
         Ok(Self(Arc::new(Inner {
             role: config.node.role,
-            names: config.topology.nodes.iter().map(|node| (node.address, node.name.clone())).collect(),
+            listed: config.topology.nodes.iter().map(|it| (it.address, (it.role, it.name.clone()))).collect(),
             remote: speaking(negotiation::offer(release, false)),
             local: speaking(negotiation::offer(release, true)),
             to_engine: speaking(Vec::new()).0,
@@ -131,10 +131,15 @@ impl Identity {
         if same_machine { &self.0.local } else { &self.0.remote }
     }
 
+    /// By the topology that this node started with.
+    pub(crate) fn role_at(&self, address: SocketAddr) -> Option<Role> {
+        self.0.listed.get(&address).map(|&(role, _)| role)
+    }
+
     /// The name that whoever answers at `address` must prove, so that no node can pose as another.
     /// Workers and front-ends join without the others being told, so an unknown address must prove the `role` that is called.
     pub(crate) fn expected_at(&self, address: SocketAddr, role: Role) -> io::Result<ServerName<'static>> {
-        let name = self.0.names.get(&address).map(|name| format!("{name}{NODE_SUFFIX}"));
+        let name = self.0.listed.get(&address).map(|(_, name)| format!("{name}{NODE_SUFFIX}"));
         ServerName::try_from(name.unwrap_or_else(|| role_hostname(role))).map_err(io::Error::other)
     }
 }

@@ -2,15 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
-use std::net::SocketAddr;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
+use model::Role;
+
 /// A peer that closes a link sooner than this has rejected its first message.
 pub(crate) const MIN_LIFE: Duration = Duration::from_millis(100);
 
-static LINKS: Mutex<BTreeMap<(SocketAddr, u64), State>> = Mutex::new(BTreeMap::new());
+static LINKS: Mutex<BTreeMap<(Role, u64), State>> = Mutex::new(BTreeMap::new());
 
 #[derive(Clone, Copy)]
 pub(crate) enum State {
@@ -33,12 +34,12 @@ impl State {
 }
 
 /// One link's entry, for as long as it is kept.
-pub(crate) struct Entry((SocketAddr, u64));
+pub(crate) struct Entry((Role, u64));
 
 impl Entry {
-    pub(crate) fn new(address: SocketAddr) -> Self {
+    pub(crate) fn new(peer: Role) -> Self {
         static SERIAL: AtomicU64 = AtomicU64::new(0);
-        let entry = Self((address, SERIAL.fetch_add(1, Ordering::Relaxed)));
+        let entry = Self((peer, SERIAL.fetch_add(1, Ordering::Relaxed)));
         entry.set(State::Unanswered);
         entry
     }
@@ -54,7 +55,7 @@ impl Drop for Entry {
     }
 }
 
-/// Counts of the links that all threads keep to some peers.
+/// Counts of the links that all threads keep to the nodes of one role.
 #[derive(Debug, Default)]
 pub struct PeerLinks {
     pub all: usize,
@@ -64,9 +65,9 @@ pub struct PeerLinks {
 }
 
 impl PeerLinks {
-    pub fn to(peers: &[SocketAddr]) -> Self {
+    pub fn to(role: Role) -> Self {
         let (links, mut counts) = (LINKS.lock().unwrap(), Self::default());
-        for (_, state) in peers.iter().flat_map(|&peer| links.range((peer, 0)..=(peer, u64::MAX))) {
+        for (_, state) in links.range((role, 0)..=(role, u64::MAX)) {
             counts.all += 1;
             match state {
                 State::Linked(since) if since.elapsed() >= MIN_LIFE => counts.linked += 1,

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use model::LinkMessage;
+use model::{LinkMessage, Role};
 use tokio::time::{Instant, sleep};
 
 use crate::peers::{Entry, MIN_LIFE, State};
@@ -22,7 +22,7 @@ pub async fn keep_linked<Out: LinkMessage, In: LinkMessage>(
 ) -> Infallible {
     let mut pause = FIRST_PAUSE;
     let mut last_failure = None;
-    let entry = Entry::new(address);
+    let entry = Entry::new(identity.role_at(address).unwrap_or(Role::Worker));
     loop {
         match connect(identity, address).await {
             Ok(stream) => {

@@ -2,7 +2,6 @@
 
 use std::io::{self, IsTerminal};
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -42,7 +41,7 @@ pub fn start_logging() {
 }
 
 /// Serves from a thread of its own, so that a scrape never holds up an invoke.
-pub fn serve_metrics(NodeConfig { node, data_dir, topology, .. }: &NodeConfig) -> Result<()> {
+pub fn serve_metrics(NodeConfig { node, data_dir, .. }: &NodeConfig) -> Result<()> {
     let builder = PrometheusBuilder::new()
         .set_buckets_for_metric(Matcher::Suffix("_seconds".into()), &SECONDS)?
         .set_buckets_for_metric(Matcher::Full("lanternfish_warm_lease_seconds".into()), &LEASE_SECONDS);
@@ -54,11 +53,11 @@ pub fn serve_metrics(NodeConfig { node, data_dir, topology, .. }: &NodeConfig) -
 
     let listener = wire::listen(node.metrics)?.into_std()?;
     let name = [(NODE_HEADER, node.name.clone())];
-    let (role, topology) = (node.role, Arc::new(topology.clone()));
+    let role = node.role;
     let routes = Router::new()
         .route("/metrics", get(scrape))
         .route("/health", get(async || "alive\n"))
-        .route("/ready", get(async move |state| (name, ready(state, readiness::obstacle(role, &topology)))))
+        .route("/ready", get(async move |state| (name, ready(state, readiness::obstacle(role)))))
         .route("/version", get(async || Json(NodeVersion::of_this_node())))
         .with_state(recorder.clone());
     let data_dir = data_dir.clone();

@@ -205,6 +205,7 @@ impl World {
             | Response::AccountRevision(..)
             | Response::OldRuns(..)
             | Response::Watched(_)
+            | Response::Workers { .. }
             | Response::Machines(_) => {}
             Response::Denied(ticket, denial) => {
                 self.judge.denied(ticket, port.peer);
