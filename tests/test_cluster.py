@@ -123,7 +123,8 @@ def traces_of(cluster):
         pids += [child for file in Path(f"/proc/{pid}/task").glob("*/children") for child in words(file)]
         cgroups |= set(words(Path(f"/proc/{pid}/cgroup")))
     # Cgroup v1 shows a process that is exiting in the root of each hierarchy, which the cluster did not make.
-    made = {line for line in cgroups - set(words(Path(f"/proc/{pids[0]}/cgroup"))) if not line.endswith(":/")}
+    made = {line for line in cgroups - set(words(Path("/proc/self/cgroup"))) if not line.endswith(":/")}
+    made |= {line.removesuffix("/lanternfish-nodes") for line in made if "lanternfish-cluster-" in line}
     roots = [Path("/sys/fs/cgroup"), *Path("/sys/fs/cgroup").iterdir()]
     folders = [root / line.split(":/")[1] for line in made for root in roots]
     folders = [folder for folder in folders if folder.exists() and folder.name != "lanternfish-nodes"]

@@ -10,6 +10,7 @@ use std::path::Path;
 use std::process::Command;
 
 use anyhow::Context;
+use linux::cgroup::Cgroup;
 use linux::guard::{Arguments, OVERRUN};
 use linux::sys;
 use rustix::fs::{MemfdFlags, memfd_create};
@@ -101,7 +102,8 @@ impl Guard {
         let become_guard = || -> io::Result<Infallible> {
             // They come first, so that no sandbox inherits the guard's privileges.
             spawners::start_all(jail_config, orders, &held, pid_max)?;
-            (&ready).write_all(&[raise_priority().into(), escape_oom_killer().into()])?;
+            (&ready)
+                .write_all(&[raise_priority(&jail_config.setup.cgroup).into(), escape_oom_killer().into()])?;
             raise_limit(Resource::Memlock);
             let passed_on: [BorrowedFd; 4] =
                 [files.table.as_fd(), files.timer.as_fd(), alive.as_fd(), ready.as_fd()];
@@ -140,9 +142,11 @@ impl Guard {
 }
 
 /// Takes the highest that it may. Returns whether that is a real-time one.
-fn raise_priority() -> bool {
-    let allowed = raise_limit(Resource::Rtprio).min(HIGHEST_REAL_TIME_PRIORITY);
-    if [HIGHEST_REAL_TIME_PRIORITY, allowed].into_iter().any(|it| sys::run_in_real_time(it as i32).is_ok()) {
+fn raise_priority(sandboxes: &Cgroup) -> bool {
+    let priorities =
+        [HIGHEST_REAL_TIME_PRIORITY, raise_limit(Resource::Rtprio).min(HIGHEST_REAL_TIME_PRIORITY)];
+    let try_real_time = || priorities.into_iter().any(|it| sys::run_in_real_time(it as i32).is_ok());
+    if try_real_time() || sandboxes.leave_cluster_for_real_time() && try_real_time() {
         return true;
     }
     raise_limit(Resource::Nice);

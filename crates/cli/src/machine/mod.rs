@@ -10,6 +10,7 @@
 //! ```
 
 mod cluster_version;
+mod cpu_weight;
 mod manifest;
 pub mod presence;
 mod process;

@@ -66,7 +66,11 @@ impl Machine {
     /// Returns when the chosen nodes, paused ones too, have ended and left nothing behind.
     pub fn stop(&self, chosen: impl Fn(&Entry) -> bool) -> Result<()> {
         let _alone = files::lock(&self.dir.join(".lock"))?;
-        self.stop_within(BRIEFLY, chosen)
+        self.stop_within(BRIEFLY, chosen)?;
+        if self.manifest()?.nodes.iter().all(|node| !node.is_running() && node.outside_pid.is_none()) {
+            self.remove_cgroups()?;
+        }
+        Ok(())
     }
 
     /// The same, but every invoke that is under way may finish.
@@ -222,7 +226,9 @@ impl Machine {
             _ => Command::new(program),
         };
         let mut command = Command::new("/bin/sh");
-        command.args(["-c", r#"read -r _ && exec "$0" "$@" </dev/null"#]);
+        // A process that joins a cgroup by itself does not wait for the kernel's RCU.
+        command.args(["-c", r#"read -r _ || exit; { echo 0 >"$0"; } 2>/dev/null; exec "$@" </dev/null"#]);
+        command.arg(self.make_cgroup()?.unwrap_or("/dev/null".into()));
         command.arg(node.get_program()).args(node.get_args());
         command.args(["node", "run", name, "--dir"]).arg(&self.dir);
         command.stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log);

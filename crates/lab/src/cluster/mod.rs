@@ -246,6 +246,8 @@ fn read_json<T: DeserializeOwned>(file: &Path) -> Result<T> {
 }
 
 pub(crate) async fn run(command: &mut Command) -> Result<()> {
+    // The load is made in this process, which a cluster with more weight would keep from its cores.
+    command.env("LANTERNFISH_CPU_WEIGHT", "0");
     let output = command.stdin(Stdio::null()).kill_on_drop(true).output().await;
     let output = output.with_context(|| format!("running {:?}", command.as_std().get_program()))?;
     ensure!(output.status.success(), "{:?}: {}", command.as_std(), String::from_utf8_lossy(&output.stderr));

@@ -5,6 +5,7 @@
 //! Limits use version 1 or 2, wherever the machine has put each controller. Freezing always uses version 2,
 //! because a process frozen by version 1 can't be killed.
 
+mod cluster;
 mod cpu_quota;
 mod grant;
 mod janitor;
@@ -25,11 +26,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+pub use cluster::ClusterCgroup;
 pub use open_files::OpenFiles;
 pub use run_times::{RunTimes, RunWaits};
 use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
-pub use tree::{Charge, OwnedCgroup, PIDS_PER_SANDBOX, in_own_cgroup, make_root, remove_recorded};
+pub use tree::{
+    Charge, OwnedCgroup, PIDS_PER_SANDBOX, in_own_cgroup, is_managed_by_systemd, make_root, remove_recorded,
+};
 
 use crate::guard::Sweep;
 

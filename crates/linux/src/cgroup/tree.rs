@@ -25,8 +25,8 @@ const SANDBOXES_CPU_WEIGHT: f64 = 1.0;
 /// Names the cgroup in which a worker ran, since the next one may be started in another.
 const RECORD_FILE: &str = "cgroup.json";
 /// Version 2 gives controllers only to the children of a cgroup that has no processes, so they move here.
-const PROCESSES_LEAF: &str = "lanternfish-nodes";
-const TIMEOUT: Duration = Duration::from_secs(30);
+pub(super) const PROCESSES_LEAF: &str = "lanternfish-nodes";
+pub(super) const TIMEOUT: Duration = Duration::from_secs(30);
 
 const DELEGATION_ADVICE: &str = "a worker needs root, or a cgroup of its own with the cpu, memory and pids \
     controllers (systemd's Delegate=yes); see \"Without root\" in docs/security.md";
@@ -103,16 +103,21 @@ impl Drop for Starting {
 /// A command for starting a worker. Where systemd manages cgroup v2, a login session's cgroup is not the
 /// user's to divide, so it asks systemd for one that is. The worker keeps the command's pid.
 pub fn in_own_cgroup(program: &Path) -> Command {
-    let is_root = rustix::process::geteuid().is_root();
-    let runtime_dir = if is_root { Some("/run".into()) } else { std::env::var_os("XDG_RUNTIME_DIR") };
-    let has_manager = runtime_dir.is_some_and(|dir| Path::new(&dir).join("systemd/private").exists());
-    if !has_manager || !Path::new("/sys/fs/cgroup/cgroup.controllers").exists() {
+    if !is_managed_by_systemd() {
         return Command::new(program);
     }
     let mut command = Command::new("systemd-run");
-    command.arg(if is_root { "--system" } else { "--user" });
+    command.arg(if rustix::process::geteuid().is_root() { "--system" } else { "--user" });
     command.args(["--scope", "--quiet", "--collect", "-pDelegate=yes", "-pTasksMax=infinity"]).arg(program);
     command
+}
+
+/// Whether the machine has only cgroup v2, and a systemd that takes this user's requests.
+pub fn is_managed_by_systemd() -> bool {
+    let is_root = rustix::process::geteuid().is_root();
+    let runtime_dir = if is_root { Some("/run".into()) } else { std::env::var_os("XDG_RUNTIME_DIR") };
+    let has_manager = runtime_dir.is_some_and(|dir| Path::new(&dir).join("systemd/private").exists());
+    has_manager && Path::new("/sys/fs/cgroup/cgroup.controllers").exists()
 }
 
 /// Makes the cgroup for all of a worker's sandboxes, once those of its predecessors in `state_dir` are dead.
@@ -383,15 +388,12 @@ impl Cgroup {
         names.iter().filter(|name| name.starts_with(&prefix)).map(|name| self.child(name)).collect()
     }
 
-    fn of_this_process() -> anyhow::Result<Self> {
+    pub(super) fn of_this_process() -> anyhow::Result<Self> {
         let proc = Path::new("/proc/self");
         let (memberships, mounts) = (read(proc, "cgroup")?, read(proc, "mountinfo")?);
-        let Some(mut unified) = locate("", &memberships, &mounts) else {
+        let Some(unified) = locate("", &memberships, &mounts) else {
             bail!("cgroup v2 is not mounted; try `mount -t cgroup2 none /sys/fs/cgroup/unified`");
         };
-        if unified.ends_with(PROCESSES_LEAF) {
-            unified.pop();
-        }
         let offered = read(&unified, "cgroup.controllers")?;
         let find = |controller| {
             let in_unified = offered.split_whitespace().any(|name| name == controller);
@@ -402,7 +404,7 @@ impl Cgroup {
     }
 
     /// Lets its children use those of our controllers that are in version 2.
-    fn delegate(&self) -> anyhow::Result<()> {
+    pub(super) fn delegate(&self) -> anyhow::Result<()> {
         let controllers = [(&self.cpu, "+cpu "), (&self.memory, "+memory "), (&self.pids, "+pids ")];
         let unified = controllers.into_iter().filter(|(dir, _)| **dir == self.unified);
         match unified.map(|(_, word)| word).collect::<String>() {
@@ -411,7 +413,7 @@ impl Cgroup {
         }
     }
 
-    fn vacate_and_delegate(&self) -> anyhow::Result<()> {
+    pub(super) fn vacate_and_delegate(&self) -> anyhow::Result<()> {
         let (leaf, began) = (self.unified.join(PROCESSES_LEAF), Instant::now());
         while let Err(error) = self.delegate() {
             ensure!(is_busy(&error) && began.elapsed() < TIMEOUT, error);
@@ -429,7 +431,7 @@ impl Cgroup {
     }
 }
 
-/// Our directory in the version 1 hierarchy of a controller, or with `""` in the unified one.
+/// Our directory in the version 1 hierarchy of a controller, or with `""` in the unified one. A leaf for processes stands for its parent.
 fn locate(controller: &str, memberships: &str, mounts: &str) -> Option<PathBuf> {
     let lists = |names: &str| names.split(',').any(|name| name == controller);
     let ours = memberships.lines().find_map(|line| {
@@ -440,13 +442,17 @@ fn locate(controller: &str, memberships: &str, mounts: &str) -> Option<PathBuf> 
         [_, _, _, root, mount_point, .., kind, _, options]
             if (kind == "cgroup2" && controller.is_empty()) || (kind == "cgroup" && lists(options)) =>
         {
-            Some(Path::new(mount_point).join(ours.strip_prefix(root).ok()?))
+            let mut dir = Path::new(mount_point).join(ours.strip_prefix(root).ok()?);
+            if dir.ends_with(PROCESSES_LEAF) {
+                dir.pop();
+            }
+            Some(dir)
         }
         _ => None,
     })
 }
 
-fn remove_tree(dir: &Path) -> io::Result<()> {
+pub(super) fn remove_tree(dir: &Path) -> io::Result<()> {
     let removed = fs::remove_dir(dir).or_else(|_| {
         for entry in fs::read_dir(dir)?.flatten() {
             if entry.file_type()?.is_dir() {
@@ -460,9 +466,13 @@ fn remove_tree(dir: &Path) -> io::Result<()> {
 }
 
 fn root_prefix(state_dir: &Path) -> String {
+    format!("lanternfish-{:016x}-", hash_of(state_dir))
+}
+
+pub(super) fn hash_of(path: &Path) -> u64 {
     let mut hasher = DefaultHasher::new();
-    state_dir.hash(&mut hasher);
-    format!("lanternfish-{:016x}-", hasher.finish())
+    path.hash(&mut hasher);
+    hasher.finish()
 }
 
 #[cfg(test)]
