@@ -42,6 +42,14 @@ def set_up(clients):
     ask(clients, PROVISIONED, "put_provisioned_concurrency_config", Qualifier="live", **count)
     for name in STREAMED:
         made = ask(clients, name, "create_function_url_config", AuthType="NONE", InvokeMode="RESPONSE_STREAM")
+        ask(
+            clients,
+            name,
+            "add_permission",
+            StatementId="all",
+            Action="lambda:InvokeFunctionUrl",
+            Principal="*",
+        )
         URLS[name] = made["FunctionUrl"]
     clients.disconnect()
 

@@ -221,7 +221,6 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [unknown_role_may_invoke_everything](bugs/unknown_role_may_invoke_everything.md): A mistyped role gave more rights than the right one
 - [unsent_lines_go_with_their_worker](bugs/unsent_lines_go_with_their_worker.md): A worker that lost its disk lost its unsent lines
 - [upload_fails_on_busy_bucket](bugs/upload_fails_on_busy_bucket.md): An upload failed on a busy bucket, and waited long for a hung one
-- [url_is_public_without_permission](bugs/url_is_public_without_permission.md): A URL with `NONE` was public without the permission that Lambda needs
 - [vanished_host_holds_its_slots](bugs/vanished_host_holds_its_slots.md): A vanished host holds its slots until their timeouts
 - [worker_taints_debians_kernel](bugs/worker_taints_debians_kernel.md): A root worker taints Debian's kernel
 
@@ -745,6 +744,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [upgraded_sandbox_writes_to_wrong_log_group](bugs/upgraded_sandbox_writes_to_wrong_log_group.md): Sandboxes that were started during an upgrade wrote to the wrong log group
 - [url_503_was_not_logged_or_counted](bugs/url_503_was_not_logged_or_counted.md): A function URL's 503 for changed settings was neither logged nor counted
 - [url_body_sent_as_json_text](bugs/url_body_sent_as_json_text.md): A URL sent a result's JSON text as its body
+- [url_is_public_without_permission](bugs/url_is_public_without_permission.md): A URL with `NONE` was public without the permission that Lambda needs
 - [url_response_headers_bloat_frontend](bugs/url_response_headers_bloat_frontend.md): A URL's 16 KB of headers could become 15 MB, uncharged
 - [vacated_cgroups_outlast_the_load](bugs/vacated_cgroups_outlast_the_load.md): Vacated cgroups outlasted the load by minutes
 - [version_without_template_stays_pending](bugs/version_without_template_stays_pending.md): Beyond its tenant's share of templates, a SnapStart version stayed `Pending`

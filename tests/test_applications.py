@@ -4,7 +4,7 @@ import json
 import sys
 
 import pytest
-from harness import ROOT, SAMPLE, browse, eventually, require, zip_of
+from harness import ROOT, SAMPLE, browse, eventually, open_url, require, zip_of
 from harness.code import JAVAS, NODES, PYTHONS, build
 from harness.events import json_lines
 
@@ -22,7 +22,7 @@ def python_application(runtime):
 def check_web_application(tenant, runtime, files):
     tenant.deploy_with_snap_start(runtime=runtime, code=zip_of(files), Handler="web.handler", MemorySize=512)
     tenant.client.create_alias(**SAMPLE, Name="live", FunctionVersion="1")
-    url = tenant.client.create_function_url_config(**SAMPLE, Qualifier="live", AuthType="NONE")["FunctionUrl"]
+    url = open_url(tenant.client, **SAMPLE, Qualifier="live")
 
     answer = browse("POST", url + "shows/hamlet", '{"seats": 2}', {"Content-Type": "application/json"})
 

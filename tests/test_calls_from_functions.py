@@ -8,7 +8,7 @@ import zlib
 from pathlib import Path
 
 import pytest
-from harness import INVOKE, Caller, browse, dial, eventually, refused, returning, zip_of
+from harness import INVOKE, Caller, browse, dial, eventually, open_url, refused, returning, zip_of
 from harness.events import json_lines
 from harness.links import secured
 
@@ -163,7 +163,7 @@ def handler(event, context):
     return [first, invoke("prices")]
 """
     tenant.deploy(code=zip_of({"index.py": PYTHON + shop}), MemorySize=256)
-    url = client.create_function_url_config(FunctionName="sample", AuthType="NONE")["FunctionUrl"]
+    url = open_url(client, FunctionName="sample")
     forged = f"Root=1-00000000-{'0' * 24};Lineage={zlib.crc32(b'prices'):08x}:16"
 
     for header in "X-Amzn-Trace-Id", "traceparent":

@@ -14,7 +14,7 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
 import pytest
-from harness import BINARY, ROOT, Caller, browse, events, eventually, returning, run, zip_of
+from harness import BINARY, ROOT, Caller, browse, events, eventually, open_url, returning, run, zip_of
 from pip._internal.models.index import PyPI
 
 
@@ -423,9 +423,7 @@ def test_only_a_move_to_a_more_private_version_closes_a_url(tenant, client, cli,
     for result in "first", "second":
         deploy_with(tenant, folder, result, "--alias", "staging")
     cli("alias", "shop:site", "3")
-    site = client.create_function_url_config(FunctionName="shop", Qualifier="site", AuthType="NONE")[
-        "FunctionUrl"
-    ]
+    site = open_url(client, FunctionName="shop", Qualifier="site")
     cli("alias", "shop:site", "4")
     assert browse("GET", site).data == b"second"
 
@@ -440,7 +438,7 @@ def test_deploy_and_rollback_do_not_take_latest_for_a_fixed_version(tenant, clie
 
     cli("alias", "shop:live", "1")
     assert "$LATEST before" in tenant.cli("rollback", cwd=folder, check=False).stderr
-    url = client.create_function_url_config(FunctionName="shop", AuthType="NONE")["FunctionUrl"]
+    url = open_url(client, FunctionName="shop")
     assert "serves $LATEST" in deploy_with(tenant, folder, "secret", url="signed").stderr
     assert browse("GET", url).data == b"good"
 

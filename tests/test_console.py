@@ -7,7 +7,7 @@ import signal
 import time
 
 import urllib3
-from harness import Caller, at_once, events, eventually, refused, zip_of
+from harness import Caller, at_once, events, eventually, open_url, refused, zip_of
 from playwright.sync_api import expect
 
 HOSTILE = "<img src=x onerror=\"document.title='owned'\"><script>document.title='owned'</script>"
@@ -212,7 +212,7 @@ def test_a_tenant_sees_nothing_of_another_or_of_the_operator(page, cluster, tena
 
 def test_a_function_url_has_no_console_so_no_tenants_page_shares_its_origin(page, tenant):
     deploy(tenant)
-    url = tenant.client.create_function_url_config(FunctionName="checkout", AuthType="NONE")["FunctionUrl"]
+    url = open_url(tenant.client, FunctionName="checkout")
 
     assert "said" in page.goto(f"{url}console/").text()
     policy = page.goto(f"{tenant.cluster.endpoints[0]}/console").headers["content-security-policy"]

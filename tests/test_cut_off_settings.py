@@ -1,7 +1,7 @@
 """An acknowledged change of a setting holds at once, even at a front-end or dispatcher that can't hear of it."""
 
 import pytest
-from harness import SAMPLE, browse, events, eventually, returning, zip_of
+from harness import EVERYONE, SAMPLE, browse, events, eventually, open_url, returning, zip_of
 from harness.wires import wire_to_etcd
 from test_calls_from_functions import PYTHON, deploy
 
@@ -83,7 +83,7 @@ def test_a_url_admits_only_the_origins_that_it_lists_now(cluster, cut_off, tenan
         return [ask(origin) for origin in (OLD, KEPT, NEW)]
 
     tenant.deploy(code=returning(90))
-    url = client.create_function_url_config(**SAMPLE, AuthType="NONE", Cors=listing(OLD, KEPT))["FunctionUrl"]
+    url = open_url(client, **SAMPLE, Cors=listing(OLD, KEPT))
     assert admitted("GET") == admitted("OPTIONS") == [(200, OLD), (200, KEPT), (200, None)]
     cut_off()
 
@@ -101,6 +101,7 @@ def test_a_url_admits_only_the_origins_that_it_lists_now(cluster, cut_off, tenan
 def test_a_url_is_opened_and_changes_its_invoke_mode_at_once(cluster, cut_off, tenant, client):
     echo = "exports.handler = awslambda.streamifyResponse(async (event, stream) => stream.end(event.body))"
     tenant.deploy(runtime="nodejs20.x", code=zip_of({"index.js": echo}), MemorySize=256, Timeout=30)
+    client.add_permission(**SAMPLE, **EVERYONE)
     url = client.create_function_url_config(**SAMPLE, AuthType="AWS_IAM")["FunctionUrl"]
 
     def post(**headers):

@@ -4,7 +4,7 @@ import uuid
 
 import pytest
 import urllib3
-from harness import SAMPLE, browse, eventually, refused, returning, zip_of
+from harness import SAMPLE, browse, eventually, open_url, refused, returning, zip_of
 from harness.certificates import browse_securely, make_certificate
 
 TAG = "lanternfish:domain"
@@ -24,7 +24,7 @@ def domain(cluster, tenant):
 
 def publish(tenant, code, tags):
     tenant.deploy(code=code, Tags=tags)
-    return tenant.client.create_function_url_config(**SAMPLE, AuthType="NONE")["FunctionUrl"]
+    return open_url(tenant.client, **SAMPLE)
 
 
 def get(cluster, host, path="/"):

@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import INVOKE, SAMPLE, Http2, dial, eventually, returning
+from harness import INVOKE, SAMPLE, Http2, dial, eventually, open_url, returning
 
 ELSEWHERE = "127.0.0.77"
 MB = 1 << 20
@@ -231,7 +231,7 @@ def test_a_flood_of_refused_requests_is_read_slowly(small):
 def test_a_handlers_own_4xx_does_not_get_its_connection_read_slowly(small):
     tenant = small.new_tenant()
     tenant.deploy(code=returning({"statusCode": 404}))
-    host = tenant.client.create_function_url_config(**SAMPLE, AuthType="NONE")["FunctionUrl"].split("/")[2]
+    host = open_url(tenant.client, **SAMPLE).split("/")[2]
     proxy = http.client.HTTPConnection(small.endpoints[0].removeprefix("http://"))
 
     def status(body):

@@ -10,7 +10,7 @@ from urllib.parse import urlsplit
 import pytest
 from botocore.awsrequest import AWSRequest
 from h2.settings import SettingCodes
-from harness import INVOKE, SAMPLE, Http2, browse, dial, eventually, returning, zip_of
+from harness import INVOKE, SAMPLE, Http2, browse, dial, eventually, open_url, returning, zip_of
 
 pytestmark = pytest.mark.xdist_group("frontend_memory")
 
@@ -68,7 +68,7 @@ def head_of(client, exchange):
 
 
 def public_url(tenant):
-    return tenant.client.create_function_url_config(**SAMPLE, AuthType="NONE")["FunctionUrl"]
+    return open_url(tenant.client, **SAMPLE)
 
 
 def send_streams(client, count, more_headers=b"", end=True):
@@ -166,13 +166,11 @@ def test_pages_that_a_stranger_leaves_unread_cost_their_owner_nothing(connect, t
 def test_a_stream_that_is_still_being_written_is_no_unread_page(connect, tenant):
     handler = "awslambda.streamifyResponse(async (_, stream) => { stream.write('x'); setTimeout(() => stream.end(), 5000); })"
     tenant.deploy(runtime="nodejs20.x", code=zip_of({"index.js": f"exports.handler = {handler}"}), Timeout=60)
-    config = tenant.client.create_function_url_config(**SAMPLE, AuthType="NONE", InvokeMode="RESPONSE_STREAM")
+    url = open_url(tenant.client, **SAMPLE, InvokeMode="RESPONSE_STREAM")
 
     def begin(host):
         connection = connect(f"127.0.0.{100 + host}")
-        connection.sendall(
-            f"GET / HTTP/1.1\r\nHost: {urlsplit(config['FunctionUrl']).netloc}\r\n\r\n".encode()
-        )
+        connection.sendall(f"GET / HTTP/1.1\r\nHost: {urlsplit(url).netloc}\r\n\r\n".encode())
         return HTTPResponse(connection)
 
     def finish(response):
@@ -195,7 +193,7 @@ def test_pages_that_many_addresses_leave_unread_give_way(connect, tenant, mode):
         tenant.deploy(code=returning("x" * 100 * KB))
     else:
         tenant.deploy(runtime="nodejs20.x", code=zip_of({"index.js": f"exports.handler = {handler}"}))
-    url = tenant.client.create_function_url_config(**SAMPLE, AuthType="NONE", InvokeMode=mode)["FunctionUrl"]
+    url = open_url(tenant.client, **SAMPLE, InvokeMode=mode)
 
     for host in range(12):
         with suppress(ConnectionError):
@@ -234,7 +232,7 @@ def test_a_proxys_hoarders_lose_their_own_streams_and_no_others(connect, tenant,
     """With a window of one byte, the server is handed each page's end at once."""
     handler = "awslambda.streamifyResponse(async (_, stream) => { stream.write('x'.repeat(60_000)); stream.end(); })"
     tenant.deploy(runtime="nodejs20.x", code=zip_of({"index.js": f"exports.handler = {handler}"}))
-    url = tenant.client.create_function_url_config(**SAMPLE, AuthType="NONE", InvokeMode=mode)["FunctionUrl"]
+    url = open_url(tenant.client, **SAMPLE, InvokeMode=mode)
     proxy = never_reading(connect(PROXY))
     proxy.takes_bodies = False
     proxy.h2.update_settings({SettingCodes.INITIAL_WINDOW_SIZE: 1})

@@ -10,7 +10,7 @@ from signal import SIGCONT, SIGKILL, SIGSTOP
 
 import pytest
 from botocore.exceptions import BotoCoreError, ClientError
-from harness import INVOKE, SAMPLE, Caller, Hold, Http2, at_once, browse, dial, eventually
+from harness import INVOKE, SAMPLE, Caller, Hold, Http2, at_once, browse, dial, eventually, open_url
 from harness.bucket import bucket_down
 from harness.cluster import is_ready
 
@@ -227,11 +227,11 @@ def test_a_front_end_that_restarts_while_etcd_is_down_serves_what_is_still_allow
     thief = Caller(cluster, tenant.http("POST", keys).json())
     tenant.deploy()
     tenant.deploy("closed")
-    closed = tenant.client.create_function_url_config(FunctionName="closed", AuthType="NONE")["FunctionUrl"]
+    closed = open_url(tenant.client, FunctionName="closed")
     copy = Path(frontend["data_dir"], "catalog")
     # The last change is large, so that the sealed copy's size shows when it has them all.
     cors = {"AllowOrigins": [f"https://{number:0100}.example" for number in range(32)]}
-    url = tenant.client.create_function_url_config(**SAMPLE, AuthType="NONE", Cors=cors)["FunctionUrl"]
+    url = open_url(tenant.client, **SAMPLE, Cors=cors)
     eventually(lambda: copy.exists() and copy.stat().st_size > 5000)
 
     cluster.signal(frontend, SIGKILL)

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from uuid import uuid4
 
 import pytest
-from harness import Caller, Http2, browse, dial, events, eventually
+from harness import Caller, Http2, browse, dial, events, eventually, open_url
 from harness.wires import wire_to_etcd
 
 KEYS, STATUS = "/lanternfish/v1/keys", "/lanternfish/v1/status"
@@ -64,7 +64,7 @@ def test_with_no_owner_only_a_front_end_that_hears_etcd_takes_events(cluster, cu
 def test_a_url_that_was_closed_runs_nothing_there_either(cluster, cut_off, tenant, client):
     events.deploy(tenant)
     events.deploy(tenant, "signed")
-    public = client.create_function_url_config(**MAIL, AuthType="NONE")["FunctionUrl"]
+    public = open_url(client, **MAIL)
     signed = client.create_function_url_config(FunctionName="signed", AuthType="AWS_IAM")["FunctionUrl"]
     thief = Caller(cluster, tenant.http("POST", KEYS).json())
 

@@ -4,7 +4,7 @@ import json
 
 import pytest
 from botocore.exceptions import ClientError
-from harness import ROLE, SAMPLE, browse, eventually, refused, zip_of
+from harness import ROLE, SAMPLE, browse, eventually, open_as_deploy_does, refused, zip_of
 from harness.triggers import schedule
 from test_key_scopes import new_key
 from test_secrets import PYTHON, TRUST, deploy_reader, new_role, new_secret, set_policy
@@ -129,12 +129,14 @@ def test_a_permission_may_name_a_role_of_the_account(tenant):
     assert statement["Principal"] == {"AWS": role}
 
 
+@pytest.mark.parametrize("has_role", [True, False], ids=["role", "no_role"])
 @pytest.mark.parametrize("first_type", ["NONE", "AWS_IAM"])
-def test_the_url_of_a_function_with_a_role_is_closed_until_a_permission_opens_it(tenant, client, first_type):
-    tenant.deploy(Role=new_role(tenant, "till"))
+def test_a_new_url_is_closed_until_a_permission_opens_it(tenant, client, first_type, has_role):
+    tenant.deploy(Role=new_role(tenant, "till") if has_role else ROLE)
     url = client.create_function_url_config(**SAMPLE, AuthType=first_type)["FunctionUrl"]
     client.update_function_url_config(**SAMPLE, AuthType="NONE")
-    assert browse("GET", url).status == 403
+    refusal = browse("GET", url)
+    assert refusal.status == 403 and b"lambda:InvokeFunctionUrl" in refusal.data
 
     for_s3 = {"Action": "lambda:InvokeFunction", "Principal": "s3.amazonaws.com"}
     client.add_permission(**SAMPLE, StatementId="s3", **for_s3)
@@ -147,7 +149,7 @@ def test_the_url_of_a_function_with_a_role_is_closed_until_a_permission_opens_it
 
 def test_a_url_that_is_open_stays_so_when_its_function_gets_a_role(tenant, client):
     tenant.deploy()
-    url = client.create_function_url_config(**SAMPLE, AuthType="NONE")["FunctionUrl"]
+    url = open_as_deploy_does(tenant)
 
     client.update_function_configuration(**SAMPLE, Role=new_role(tenant, "till"))
     client.update_function_url_config(**SAMPLE, AuthType="NONE", Cors={"AllowOrigins": ["*"]})

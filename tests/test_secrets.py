@@ -5,7 +5,19 @@ from concurrent.futures import ThreadPoolExecutor
 from signal import SIGKILL
 
 import pytest
-from harness import ROLE, SAMPLE, Caller, Hold, Tenant, browse, eventually, refused, returning, zip_of
+from harness import (
+    ROLE,
+    SAMPLE,
+    Caller,
+    Hold,
+    Tenant,
+    browse,
+    eventually,
+    open_as_deploy_does,
+    refused,
+    returning,
+    zip_of,
+)
 from harness.code import SAMPLES
 
 TRUST = {
@@ -290,7 +302,7 @@ def test_deleting_a_log_group_hides_its_lines_for_good(tenant):
 @pytest.mark.parametrize("was_closed", [False, True])
 def test_a_permission_for_a_service_neither_closes_nor_opens_a_url(tenant, was_closed):
     tenant.deploy(code=returning("hello"))
-    url = tenant.client.create_function_url_config(**SAMPLE, AuthType="NONE")["FunctionUrl"]
+    url = open_as_deploy_does(tenant)
     if was_closed:
         everyone = {"Action": "lambda:InvokeFunctionUrl", "Principal": "*", "FunctionUrlAuthType": "NONE"}
         tenant.client.add_permission(**SAMPLE, StatementId="all", **everyone)

@@ -9,7 +9,7 @@ import urllib3
 from botocore.auth import SigV4Auth
 from botocore.awsrequest import AWSRequest
 from botocore.credentials import Credentials
-from harness import INVOKE, SAMPLE, Http2, dial, require, returning, run
+from harness import INVOKE, SAMPLE, Http2, dial, open_url, require, returning, run
 
 KEYS = "/lanternfish/v1/keys"
 
@@ -46,7 +46,7 @@ def send_http2(cluster, headers):
 )
 def test_a_signature_for_a_url_is_never_accepted_on_the_api(cluster, tenant, version, in_uri, in_header):
     tenant.deploy(code=returning("the handler"))
-    url = tenant.client.create_function_url_config(**SAMPLE, AuthType="NONE")["FunctionUrl"]
+    url = open_url(tenant.client, **SAMPLE)
     victim, host = cluster.new_tenant(), urlsplit(url).netloc
     signed = victim.sign("POST", url.rstrip("/") + KEYS, headers={"Host": in_header(host).strip()})
     del signed.headers["Host"]

@@ -15,7 +15,7 @@ from urllib.parse import urlencode, urlsplit
 
 import pytest
 import urllib3
-from harness import SAMPLE, Hold, browse, eventually, refused, require, run, scenes, zip_of
+from harness import SAMPLE, Hold, browse, eventually, open_url, refused, require, run, scenes, zip_of
 from harness.code import SAMPLES, go_program
 from test_history import until_counted
 
@@ -34,8 +34,7 @@ def code(runtime):
 def deploy(tenant, runtime=NODE, **settings):
     """Returns its streaming URL."""
     tenant.deploy(runtime=runtime, code=code(runtime), MemorySize=512, **settings)
-    config = tenant.client.create_function_url_config(**SAMPLE, AuthType="NONE", InvokeMode="RESPONSE_STREAM")
-    return config["FunctionUrl"]
+    return open_url(tenant.client, **SAMPLE, InvokeMode="RESPONSE_STREAM")
 
 
 class Stream:
@@ -56,7 +55,7 @@ class Stream:
         return b"".join(chunk["PayloadChunk"]["Payload"] for chunk in chunks), last["InvokeComplete"]
 
 
-def open_url(url, query):
+def begin_get(url, query):
     return browse("GET", f"{url}?{urlencode(query)}", preload_content=False)
 
 
@@ -70,7 +69,7 @@ def is_body_of(body, megabytes):
 def test_a_chunk_arrives_while_the_handler_is_still_running(tenant, runtime):
     url = deploy(tenant, runtime)
     with Hold() as hold:
-        stream, page = Stream(tenant, hold.event, LogType="Tail"), open_url(url, hold.event)
+        stream, page = Stream(tenant, hold.event, LogType="Tail"), begin_get(url, hold.event)
         assert (stream.chunk(), page.read(5)) == (b"first", b"first")
         eventually(lambda: hold.runs == 2)
 
@@ -86,7 +85,7 @@ def test_a_stream_may_be_far_larger_than_a_result_but_has_a_limit(tenant, runtim
     url = deploy(tenant, runtime, Timeout=120)
 
     assert is_body_of(Stream(tenant, {"megabytes": "8"}).rest()[0], 8)
-    assert is_body_of(open_url(url, {"megabytes": 30}).read(), 30)
+    assert is_body_of(begin_get(url, {"megabytes": 30}).read(), 30)
     assert Stream(tenant, {"megabytes": "201"}).rest()[1]["ErrorCode"] == "Function.ResponseSizeTooLarge"
 
 
@@ -104,13 +103,13 @@ def test_a_streaming_handler_also_serves_callers_that_take_no_stream(tenant, cli
 
 def test_an_ordinary_handler_serves_streaming_callers(tenant, client):
     tenant.deploy()
-    config = client.create_function_url_config(**SAMPLE, AuthType="NONE", InvokeMode="RESPONSE_STREAM")
+    url = open_url(client, **SAMPLE, InvokeMode="RESPONSE_STREAM")
 
     body, ending = Stream(tenant, {"pad": 3 * MB}).rest()
     assert (len(json.loads(body)["pad"]), ending) == (3 * MB, {})
     body, ending = Stream(tenant, {"throw": "sold out"}).rest()
     assert (body, ending["ErrorCode"]) == (b"", "ValueError") and "sold out" in ending["ErrorDetails"]
-    assert browse("GET", config["FunctionUrl"]).json()["name"] == "sample"
+    assert browse("GET", url).json()["name"] == "sample"
     with refused(404, "ResourceNotFoundException"):
         Stream(tenant, Qualifier="missing")
     with refused(400, "ValidationException"):
@@ -165,12 +164,12 @@ def test_a_response_without_a_body_waits_for_the_end_of_its_run(tenant):
     stream.end();
 })"""
     tenant.deploy(runtime=NODE, code=zip_of({"index.js": source}), Timeout=30)
-    config = tenant.client.create_function_url_config(**SAMPLE, AuthType="NONE", InvokeMode="RESPONSE_STREAM")
+    url = open_url(tenant.client, **SAMPLE, InvokeMode="RESPONSE_STREAM")
     # A call that began before the last one's run had ended would get a 429.
     tenant.client.put_function_concurrency(**SAMPLE, ReservedConcurrentExecutions=1)
 
     def call(method, **query):
-        return browse(method, f"{config['FunctionUrl']}?{urlencode(query)}")
+        return browse(method, f"{url}?{urlencode(query)}")
 
     eventually(lambda: call("GET", status=200).status == 200)
     for method, status in ("GET", 204), ("GET", 205), ("GET", 304), ("HEAD", 200):
@@ -203,7 +202,7 @@ exports.handler = awslambda.streamifyResponse(async (event, stream) => {
 def test_a_run_that_fails_before_it_writes_is_an_ordinary_error(tenant):
     url = deploy(tenant)
 
-    assert open_url(url, {"fail": "early"}).status == 502
+    assert begin_get(url, {"fail": "early"}).status == 502
     assert Stream(tenant, {"fail": "early"}).rest()[1]["ErrorCode"] == "RangeError"
 
 
@@ -263,7 +262,7 @@ def test_a_project_can_ask_for_a_streaming_url(tenant, tmp_path):
 
 
 def test_a_run_goes_on_when_its_client_leaves(tenant):
-    page = open_url(deploy(tenant), {"megabytes": 100})
+    page = begin_get(deploy(tenant), {"megabytes": 100})
     assert page.read(5) == b"first"
 
     page.close()
@@ -296,7 +295,7 @@ def test_slow_readers_hold_bounded_memory_and_harm_no_neighbour(own_cluster):
         )
         return sum(int(status.read_text().split("RssAnon:")[1].split()[0]) << 10 for status in statuses)
 
-    assert is_body_of(open_url(url, {"megabytes": 20}).read(), 20)
+    assert is_body_of(begin_get(url, {"megabytes": 20}).read(), 20)
     before, stalled, status = memory(), [], 201
     while status == 201:
         assert len(stalled) < 30, "streams are not held to the tenant's share of memory"
@@ -304,7 +303,7 @@ def test_slow_readers_hold_bounded_memory_and_harm_no_neighbour(own_cluster):
         stalled.append(connection)
     assert status == 503 and len(stalled) > 10
 
-    assert is_body_of(open_url(neighbours_url, {"megabytes": 190}).read(), 190)
+    assert is_body_of(begin_get(neighbours_url, {"megabytes": 190}).read(), 190)
     assert memory() - before < 64 * MB
 
     for connection in stalled:
@@ -386,7 +385,7 @@ def time_out_reading(cluster, read):
 
 
 def test_a_reader_that_outlasts_the_timeout_gets_a_broken_response(cluster):
-    tenant, page = time_out_reading(cluster, lambda url: open_url(url, {"megabytes": 100}))
+    tenant, page = time_out_reading(cluster, lambda url: begin_get(url, {"megabytes": 100}))
 
     [blocked_ms] = re.findall(r"(\d+) ms of that for its client", tenant.cli("logs", "sample").stdout)
     assert int(blocked_ms) > 1000

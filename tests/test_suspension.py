@@ -5,7 +5,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from uuid import uuid4
 
-from harness import SAMPLE, Http2, browse, dial, events, eventually, refused, zip_of
+from harness import SAMPLE, Http2, browse, dial, events, eventually, open_url, refused, zip_of
 
 SUSPENDED = 403, "AccessDeniedException", "suspended"
 KEEPS_CALLING = """
@@ -26,7 +26,7 @@ def handler(event, context):
 def test_every_invoke_and_change_is_refused_until_the_tenant_is_resumed(cluster, tenant, client):
     tenant.deploy()
     tenant.deploy("caller", code=zip_of({"index.py": KEEPS_CALLING}), MemorySize=256, Timeout=120)
-    url = client.create_function_url_config(**SAMPLE, AuthType="NONE")["FunctionUrl"]
+    url = open_url(client, **SAMPLE)
     neighbour = cluster.new_tenant()
     neighbour.deploy()
 

@@ -2,7 +2,7 @@
 
 import json
 
-from harness import SAMPLE, browse, events, eventually, returning
+from harness import SAMPLE, browse, events, eventually, open_url, returning
 from harness.etcd import SMALL
 
 
@@ -25,7 +25,7 @@ def test_all_of_a_tenant_goes_and_nothing_of_its_neighbour(own_cluster, tmp_path
     for name in "sample", *(f"f{number}" for number in range(25)):
         tenant.deploy(name, code=returning("ours"))
     tenant.client.publish_layer_version(LayerName="layer", Content={"ZipFile": returning("ours")})
-    url = tenant.client.create_function_url_config(**SAMPLE, AuthType="NONE")["FunctionUrl"]
+    url = open_url(tenant.client, **SAMPLE)
     account = events.arn(tenant, "sample").split(":")[4]
 
     def step():

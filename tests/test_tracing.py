@@ -5,7 +5,7 @@ import re
 import sys
 
 import pytest
-from harness import INVOKE, SAMPLE, browse, eventually, zip_of
+from harness import INVOKE, SAMPLE, browse, eventually, open_url, zip_of
 from harness.code import build
 from harness.events import json_lines
 
@@ -31,7 +31,7 @@ done"""
 
 def test_invokes_events_and_urls_each_get_a_trace_id_and_keep_their_callers(tenant, runtime):
     tenant.deploy(runtime=runtime, code=zip_of(PRINTS_TRACE[runtime]))
-    url = tenant.client.create_function_url_config(**SAMPLE, AuthType="NONE")["FunctionUrl"]
+    url = open_url(tenant.client, **SAMPLE)
     root, parent = f"Root=1-5759e988-{'a' * 24}", f"00-{'b' * 32}-{'c' * 16}-01"
 
     assert tenant.http("POST", INVOKE, {}, {"X-Amzn-Trace-Id": root, "traceparent": parent}).json() == parent

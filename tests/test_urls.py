@@ -7,7 +7,7 @@ import json
 import pytest
 import urllib3
 from botocore.awsrequest import AWSRequest
-from harness import SAMPLE, Http2, browse, dial, eventually, refused, require, run, zip_of
+from harness import SAMPLE, Http2, browse, dial, eventually, open_url, refused, require, run, zip_of
 from harness.code import go_program
 
 # Answers with the event, unless it is told what to return.
@@ -26,7 +26,7 @@ def handler(event, context):
 @pytest.fixture
 def url(tenant, client):
     tenant.deploy(code=MIRROR, Publish=True)
-    return client.create_function_url_config(**SAMPLE, AuthType="NONE")["FunctionUrl"]
+    return open_url(client, **SAMPLE)
 
 
 def test_a_request_becomes_lambdas_event(url):
@@ -116,7 +116,7 @@ def test_a_result_may_describe_the_response(url):
 def test_a_result_that_is_not_strict_json_is_never_sent_as_it_is(tenant, url):
     code = zip_of({"index.js": "exports.handler = async (event) => JSON.parse(event.body)"})
     tenant.deploy("node", "nodejs20.x", code)
-    node = tenant.client.create_function_url_config(FunctionName="node", AuthType="NONE")["FunctionUrl"]
+    node = open_url(tenant.client, FunctionName="node")
     half = "cut \ud83d"
 
     response = response_to(node, {"statusCode": 200, "body": half})
@@ -154,10 +154,8 @@ def test_a_streamed_document_is_not_obeyed_over_http_1_0(cluster, tenant):
     handler = f"async (_, stream) => {{ stream.setContentType('text/plain'); stream.end({document!r}); }}"
     code = zip_of({"index.js": f"exports.handler = awslambda.streamifyResponse({handler})"})
     tenant.deploy(runtime="nodejs20.x", code=code)
-    created = tenant.client.create_function_url_config(
-        **SAMPLE, AuthType="NONE", InvokeMode="RESPONSE_STREAM"
-    )
-    host = urllib3.util.parse_url(created["FunctionUrl"]).netloc
+    url = open_url(tenant.client, **SAMPLE, InvokeMode="RESPONSE_STREAM")
+    host = urllib3.util.parse_url(url).netloc
 
     with dial(cluster.endpoints[0]) as connection:
         connection.sendall(f"GET / HTTP/1.0\r\nHost: {host}\r\n\r\n".encode())
@@ -185,10 +183,7 @@ def test_a_buffered_url_obeys_a_result_but_not_a_streamed_document(tenant):
     document = json.dumps({"statusCode": 201, "cookies": ["session=planted"], "body": "another page"})
     tenant.deploy("node", runtime="nodejs20.x", code=zip_of({"index.js": ECHO_STREAM}))
     tenant.deploy("custom", runtime="provided.al2023", code=zip_of({"bootstrap": ECHO_RUNTIME}))
-    urls = {
-        name: tenant.client.create_function_url_config(FunctionName=name, AuthType="NONE")["FunctionUrl"]
-        for name in ("node", "custom")
-    }
+    urls = {name: open_url(tenant.client, FunctionName=name) for name in ("node", "custom")}
 
     def echo(name, query, body=document):
         page = browse("POST", f"{urls[name]}?{query}", body=body)
@@ -207,7 +202,7 @@ def test_a_buffered_url_obeys_a_result_but_not_a_streamed_document(tenant):
 def test_a_buffered_url_reads_gos_bare_reader_as_the_result_that_it_is_sent_as(tenant, answer):
     code = zip_of({"bootstrap": go_program("echo")})
     tenant.deploy(runtime="provided.al2023", code=code, Environment={"Variables": {"ANSWER": answer}})
-    url = tenant.client.create_function_url_config(**SAMPLE, AuthType="NONE")["FunctionUrl"]
+    url = open_url(tenant.client, **SAMPLE)
 
     page = browse("POST", url, body=json.dumps({"statusCode": 403, "cookies": ["session=planted"]}))
 
@@ -253,7 +248,7 @@ done"""
     code = zip_of({"bootstrap": bootstrap, "answer": json.dumps(prelude).encode() + bytes(8) + body})
     tenant.deploy(runtime="provided.al2023", code=code)
 
-    response = browse("GET", client.create_function_url_config(**SAMPLE, AuthType="NONE")["FunctionUrl"])
+    response = browse("GET", open_url(client, **SAMPLE))
 
     assert (response.status, response.data) == (201, body)
     assert (response.headers.getlist("X-Row"), response.headers["Set-Cookie"]) == (["1", "2"], "a=1")
@@ -279,7 +274,7 @@ def test_forwarding_headers_come_only_from_the_front_end_or_a_trusted_proxy(own_
     cluster = own_cluster("--workers", 1, '--set=frontend_trusted_proxies=["127.0.0.77/32"]')
     tenant = cluster.new_tenant()
     tenant.deploy(code=MIRROR)
-    host = tenant.client.create_function_url_config(**SAMPLE, AuthType="NONE")["FunctionUrl"].split("/")[2]
+    host = open_url(tenant.client, **SAMPLE).split("/")[2]
     port = host.split(":")[1]
     claimed = {"x-forwarded-for": "1.2.3.4", "x-forwarded-proto": "https", "x-forwarded-host": "evil"}
     claimed |= {"forwarded": "for=1.2.3.4"}
@@ -378,7 +373,7 @@ def test_a_chunked_upload_reaches_the_handler_with_its_length(url):
 @pytest.mark.parametrize("mode", ["BUFFERED", "RESPONSE_STREAM"])
 def test_gos_adapter_gets_cookies_and_names_a_download(tenant, client, mode):
     tenant.deploy(runtime="provided.al2023", code=zip_of({"bootstrap": go_program("website")}))
-    url = client.create_function_url_config(**SAMPLE, AuthType="NONE", InvokeMode=mode)["FunctionUrl"]
+    url = open_url(client, **SAMPLE, InvokeMode=mode)
 
     page = browse("GET", url, headers={"Cookie": "a=1; b=2"})
 
@@ -444,7 +439,7 @@ def test_an_alias_has_a_url_of_its_own_that_goes_with_it(client, url):
     with refused(404, "ResourceNotFoundException"):
         client.create_function_url_config(**live, AuthType="NONE")
     client.create_alias(**SAMPLE, Name="live", FunctionVersion="1")
-    live_url = client.create_function_url_config(**live, AuthType="NONE")["FunctionUrl"]
+    live_url = open_url(client, **live)
     with refused(409, "ResourceConflictException"):
         client.create_function_url_config(**live, AuthType="NONE")
     client.update_function_code(**SAMPLE, ZipFile=zip_of({"index.py": "handler = lambda *_: 'new'"}))

@@ -57,6 +57,8 @@ def set_up(clients: Tenants) -> None:
         clients.must(function.split("/")[0], "lambda", "create_function", **errand(clients, function, role))
     for tenant, name in ("vault", "payroll"), ("rival", "stall"):
         clients.must(tenant, "lambda", "create_function_url_config", FunctionName=name, AuthType="NONE")
+        everyone = {"StatementId": "everyone", "Action": "lambda:InvokeFunctionUrl", "Principal": "*"}
+        clients.must(tenant, "lambda", "add_permission", FunctionName=name, **everyone)
     payday = schedule("payday", clients.arn(PAYROLL), "at(2099-01-01T00:00:00)")
     clients.must("vault", "scheduler", "create_schedule", Description=MARK, **payday)
 

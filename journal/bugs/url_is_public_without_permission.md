@@ -1,7 +1,5 @@
 # A URL with `NONE` was public without the permission that Lambda needs
 
-Fixed for a function with a role. Open for one with none.
-
 **Found by:** a model reading the manual for unsafe defaults.
 
 **Showed:** On Lambda such a URL answers 403 until a statement lets `*` call it. Here it answered at once.
@@ -15,11 +13,13 @@ A model testing invokes then found that `deploy` printed a URL that the API had 
 
 **Rejected:** Giving each new URL an empty policy. That outlives the URL, and would have closed one that `deploy` later made in its place.
 
-**Test:** `test_the_url_of_a_function_with_a_role_is_closed_until_a_permission_opens_it` and the next two.
+**Test:** `test_a_new_url_is_closed_until_a_permission_opens_it` and the next two.
 
 **Cost:** A program that was written for 0.3.0, and opens a URL for a function with a role, must add the permission. Terraform's provider does so by itself when it creates the URL. We did not try a change to `NONE` in place. The rule waits for `upgrade finish`, since older front-ends don't know the mark.
 
-## What is left
+## Functions with no role
 
-The new URL of a function with no role is still public at once, as 0.3.0 promised. The same mark would close it. That would stop every program which opens such a URL by the API, and protect none that was written for Lambda, where the function can't exist.
-So this is a choice, and no failed attempt. `test_the_new_url_of_a_function_with_no_role_is_closed_until_a_permission_opens_it` is expected to fail.
+0.4.0 left their new URLs public at once, since closing them stops every program that opens one by the API, and protects none that was written for Lambda. But a placeholder role is what most first deployments have, so that was an unsafe default.
+From cluster version 12 they get the same mark, and only `deploy` is excepted. An unsigned request to a closed URL is told which permission is needed, in the same words whether its `AuthType` is `NONE` or not.
+
+**Cost:** Such programs must add the permission. Some forty of our own tests were among them.

@@ -10,3 +10,4 @@ from .machines import Machines
 from .support import ROOT, at_once, browse, eventually, exclusively, refused, require, run, skip_unless
 from .tenant import INVOKE, ROLE, SAMPLE, Answer, Caller, Tenant
 from .timeouts import scenes
+from .urls import EVERYONE, open_as_deploy_does, open_url

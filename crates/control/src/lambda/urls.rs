@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::http::StatusCode;
 use axum::routing::get;
-use model::{Cors, Function, FunctionUrl, Qualifier, Version};
+use model::{Cors, Function, FunctionUrl, ProtocolVersion, Qualifier, Version};
 use rand::distr::{Alphanumeric, SampleString};
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
@@ -17,6 +17,8 @@ use crate::{Routes, timestamp};
 
 /// They go into the headers of answers.
 const CORS_BYTES: usize = 4096;
+/// Older control nodes ask for no permission if the function has no role, and all must give one answer.
+const EVERY_FUNCTION_FROM: ProtocolVersion = ProtocolVersion(12);
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -98,10 +100,10 @@ async fn list(named: Named, Query(paging): Query<Paging>) -> Reply {
 }
 
 impl Request {
-    /// Every request that Lambda would accept gets Lambda's rule. It would accept neither one from `deploy`, whose file says
-    /// who may call, nor a function with no role.
+    /// As on Lambda, a URL is public only with a permission. The exception is one from `deploy`, whose file says who may call.
     fn needs_permission(&self, version: &Version) -> bool {
-        self.alias_revision_id.is_none() && !iam::is_none(&version.role)
+        let is_excused = iam::is_none(&version.role) && wire::cluster_version() < EVERY_FUNCTION_FROM;
+        self.alias_revision_id.is_none() && !is_excused
     }
 
     /// `deploy` must not call a URL public that lacks its permission.

@@ -36,6 +36,9 @@ use crate::route::Route;
 use crate::streaming::{self, Framing, StreamBody};
 use crate::timing::{self, SERVER_TIMING};
 
+/// It is the same for both kinds of closed URL, so it tells a stranger nothing of the settings.
+const NOT_PUBLIC: &str = "This URL is not public, and the request is not signed. \
+    A public URL needs the AuthType NONE, and a permission that lets * call lambda:InvokeFunctionUrl.";
 /// The owner is asked for a URL's settings only if etcd is slower than this, since its time is the tenant's and anyone
 /// can make us ask.
 const ETCDS_HEAD_START: Duration = Duration::from_millis(50);
@@ -187,20 +190,25 @@ impl Urls<'_> {
         upload: &mut Upload<'_>,
     ) -> Result<(Option<Seen>, Bytes), ApiError> {
         if !url.settings.is_public {
-            let refusal =
-                match self.keys.authenticate(self.directory, request, Route::Url(address), upload).await {
-                    Ok((Caller::Tenant(account), key, body)) if account.tenant.id == url.target.tenant => {
-                        self.keys.check_may_invoke(&key, &url.target.function)?;
-                        return Ok((Some(key), body));
-                    }
-                    Ok(_) => ApiError::forbidden("This URL needs a key of the account that it belongs to."),
-                    Err(refusal)
-                        if matches!(refusal.status, StatusCode::FORBIDDEN | StatusCode::BAD_REQUEST) =>
-                    {
-                        refusal
-                    }
-                    Err(error) => return Err(error),
-                };
+            let refusal = match self
+                .keys
+                .authenticate(self.directory, request, Route::Url(address), upload)
+                .await
+            {
+                Ok((Caller::Tenant(account), key, body)) if account.tenant.id == url.target.tenant => {
+                    self.keys.check_may_invoke(&key, &url.target.function)?;
+                    return Ok((Some(key), body));
+                }
+                Ok(_) => ApiError::forbidden("This URL needs a key of the account that it belongs to."),
+                Err(mut refusal) if refusal.status == StatusCode::FORBIDDEN && !request.looks_signed() => {
+                    refusal.message = NOT_PUBLIC.into();
+                    refusal
+                }
+                Err(refusal) if matches!(refusal.status, StatusCode::FORBIDDEN | StatusCode::BAD_REQUEST) => {
+                    refusal
+                }
+                Err(error) => return Err(error),
+            };
             self.refresh(url, address).await?;
             if !url.settings.is_public {
                 return Err(refusal);

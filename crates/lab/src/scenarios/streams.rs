@@ -29,6 +29,9 @@ pub async fn run(options: &Options) -> Result<Lab> {
     let path = format!("/2021-10-31/functions/{}/url", function.name);
     let settings = json!({ "AuthType": "NONE", "InvokeMode": "RESPONSE_STREAM" });
     let opened = lab.cluster.api.call(&function.keys, "POST", &path, settings).await?;
+    let policy = format!("/2015-03-31/functions/{}/policy", function.name);
+    let permission = json!({ "StatementId": "all", "Action": "lambda:InvokeFunctionUrl", "Principal": "*" });
+    lab.cluster.api.call(&function.keys, "POST", &policy, permission).await?;
     let url: http::Uri = opened["FunctionUrl"].as_str().context("the answer has no URL")?.parse()?;
     let host = url.authority().context("the URL has no host")?.as_str();
 
