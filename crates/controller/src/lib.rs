@@ -9,5 +9,5 @@ pub mod tuning;
 
 pub use cpu::{CpuController, CpuReading, CpuSample, TenantCpu, cores_for_memory};
 pub use memory::{Holding, MemoryController, MemoryDecision, MemorySample, choose_victim};
-pub use memory_reading::{MemoryReading, MemoryReadings, WorkerMemory};
+pub use memory_reading::{MemoryReading, MemoryReadings, Starvation, WorkerMemory};
 pub use pids::{PidController, PidLimits, PidReclaim, PidSample};

@@ -31,6 +31,8 @@ pub struct MemorySample {
     /// The one that is in force.
     pub grant: u64,
     pub sandboxes: u64,
+    /// Its invokes and inits that are under way.
+    pub runs: u32,
     /// It has had runs or starts lately, or has grown.
     pub is_active: bool,
     /// One of its processes is waiting at the grant.
@@ -47,6 +49,8 @@ pub struct MemoryDecision {
     /// They wait for memory that a neighbour must give up.
     owed: Vec<TenantId>,
     pub starved: Option<TenantId>,
+    /// What a neighbour must give up in one step, if the starved tenant is owed memory. It covers all that are.
+    pub owed_bytes: u64,
     /// If the worker runs out between two rounds, the kernel should kill this tenant's processes. `None` while that is far off.
     pub oom_victim: Option<TenantId>,
     /// What each tenant can hold and still be owed memory.
@@ -92,6 +96,8 @@ struct History {
     peak_age: Duration,
     sandboxes: u64,
     waited: Duration,
+    /// It was owed memory when it last waited. Its waits then add up, or a trickle of raises could keep it waiting for ever.
+    was_owed: bool,
 }
 
 impl MemoryController {
@@ -134,10 +140,20 @@ impl MemoryController {
         let mut changes: Vec<_> =
             samples.iter().zip(&grants).filter(|(it, grant)| it.grant != **grant).collect();
         changes.sort_by_key(|(it, grant)| **grant > it.grant);
-        for (sample, _) in changes.iter().filter(|(it, grant)| **grant > it.grant) {
-            self.tenants.entry(sample.tenant).and_modify(|history| history.waited = Duration::ZERO);
+        let large = large_holdings(samples, total);
+        let owed = find_owed(samples, &large, total);
+        for (sample, &grant) in samples.iter().zip(&grants) {
+            let history = self.tenants.get_mut(&sample.tenant).expect("every sample has one");
+            if sample.is_waiting {
+                history.was_owed = owed.contains(&sample.tenant);
+            }
+            if grant > sample.grant && !history.was_owed {
+                history.waited = Duration::ZERO;
+            }
         }
-        let starved = samples.iter().filter(|it| self.tenants[&it.tenant].waited >= STARVED_AFTER);
+        let starved =
+            samples.iter().filter(|it| it.is_waiting && self.tenants[&it.tenant].waited >= STARVED_AFTER);
+        let starved = starved.max_by_key(|it| (owed.contains(&it.tenant), it.held)).map(|it| it.tenant);
         let active = samples.iter().zip(&grants).filter(|(it, _)| it.is_active);
         let least_slack = active.map(|(it, grant)| grant.saturating_sub(it.held)).min().unwrap_or(u64::MAX);
         let for_each = available / samples.iter().filter(|it| it.is_waiting).count().max(1) as u64;
@@ -145,18 +161,27 @@ impl MemoryController {
         if !(for_each / 4..=for_each / 2).contains(&self.max_overshoot) {
             self.max_overshoot = for_each / 8 * 3;
         }
-        let large = large_holdings(samples, total);
         let (debtor, owed_up_to) = find_debtor(samples, &large, total).unzip();
-        let credits = divide_credit(samples, &grants, debtor, total, part(total, self.victims_lead));
+        let is_near_oom = available < part(total, NEAR_OOM);
+        let credits =
+            divide_credit(samples, &grants, debtor, total, part(total, self.victims_lead), is_near_oom);
+        let owed_up_to = owed_up_to.unwrap_or_default();
+        let step_of =
+            |it: &MemorySample| next_step(it, owed_up_to.get(&it.tenant).copied().unwrap_or(0), total);
+        let owed_bytes = match starved.is_some_and(|tenant| owed.contains(&tenant)) {
+            true => samples.iter().filter(|it| owed.contains(&it.tenant)).map(step_of).sum(),
+            false => 0,
+        };
         MemoryDecision {
-            oom_victim: debtor.filter(|_| available < part(total, NEAR_OOM) || !credits.is_empty()),
+            oom_victim: debtor.filter(|_| is_near_oom || !credits.is_empty()),
             credits,
-            owed_up_to: owed_up_to.unwrap_or_default(),
-            owed: find_owed(samples, &large, total),
+            owed_up_to,
+            owed,
+            owed_bytes,
             max_overshoot: self.max_overshoot.max(MIN_STEP),
             grants: changes.into_iter().map(|(it, grant)| (it.tenant, *grant)).collect(),
             unassigned,
-            starved: starved.max_by_key(|it| it.held).map(|it| it.tenant),
+            starved,
             next_round: Duration::from_nanos(least_slack / FASTEST_GROWTH_PER_NS)
                 .clamp(MIN_MEMORY_ROUND, MAX_MEMORY_ROUND),
         }
@@ -179,14 +204,24 @@ impl MemoryController {
 
 impl History {
     fn next(last: Option<&Self>, sample: &MemorySample, elapsed: Duration) -> Self {
-        let waited = last.filter(|_| sample.is_waiting).map_or(Duration::ZERO, |last| last.waited + elapsed);
+        let waited = match last {
+            Some(last) if sample.is_waiting => (last.waited + elapsed).min(STARVED_AFTER),
+            Some(last) if last.was_owed => last.waited.saturating_sub(elapsed),
+            _ => Duration::ZERO,
+        };
         // What dead sandboxes held is not reserved, or evicting them would free nothing.
         let holds = |last: &&Self| {
             last.peak > sample.held && last.peak_age < PEAK_LIFETIME && last.sandboxes <= sample.sandboxes
         };
         let (peak, peak_age) =
             last.filter(holds).map_or((sample.held, Duration::ZERO), |it| (it.peak, it.peak_age + elapsed));
-        Self { peak, peak_age, sandboxes: sample.sandboxes, waited }
+        Self {
+            peak,
+            peak_age,
+            sandboxes: sample.sandboxes,
+            waited,
+            was_owed: last.is_some_and(|it| it.was_owed),
+        }
     }
 }
 
@@ -232,6 +267,13 @@ fn find_owed(samples: &[MemorySample], large: &[Holding], total: u64) -> Vec<Ten
     waiting.filter(|&id| choose_victim(large, Some(id), total).is_some_and(|victim| victim != id)).collect()
 }
 
+/// What is taken back at once for a tenant that is owed memory: all of a small tenant's part, or else a reservation's margin.
+/// On a large worker that is far more than its runs are likely to want, so their number bounds it.
+fn next_step(sample: &MemorySample, owed_up_to: u64, total: u64) -> u64 {
+    let due = part(sample.held, PEAK_MARGIN).min(owed_up_to).max(part(total, SMALL_TENANT));
+    due.saturating_sub(sample.held).min(u64::from(sample.runs.max(1)) * STEP_PER_RUN)
+}
+
 /// The large tenant that is furthest over its share, and how far each other one could grow at its cost.
 fn find_debtor(
     samples: &[MemorySample],
@@ -250,7 +292,8 @@ fn find_debtor(
     Some((debtor, samples.iter().filter(|it| it.tenant != debtor).map(owed_up_to).collect()))
 }
 
-/// Divides among the other active tenants what the debtor would lose to each, if the two wanted the whole worker.
+/// Divides among the other active tenants what the debtor would lose to each, if the two wanted the whole worker. On a full
+/// worker that is at least a small tenant's part, which any large one must give up.
 /// The kernel might kill a process of over `lead` bytes in the debtor's place, so there is no credit where one could exist.
 fn divide_credit(
     samples: &[MemorySample],
@@ -258,6 +301,7 @@ fn divide_credit(
     debtor: Option<TenantId>,
     total: u64,
     lead: u64,
+    is_near_oom: bool,
 ) -> BTreeMap<TenantId, u64> {
     let others = samples.iter().zip(grants).filter(|(it, _)| Some(it.tenant) != debtor);
     let debtor = samples.iter().find(|it| Some(it.tenant) == debtor);
@@ -266,14 +310,25 @@ fn divide_credit(
     };
     let (small, step) = (part(total, SMALL_TENANT), part(total, CREDIT_STEP).max(1));
     let weight = |it: &MemorySample| u64::from(it.concurrency_limit.max(1));
-    let active = others.filter(|(it, _)| it.is_active);
+    let active = others.clone().filter(|(it, _)| it.is_active);
+    let surplus = debtor.held.saturating_sub(small.max(debtor.shared));
+    // An idle tenant has almost no slack, and would meet its limit as it woke. Few wake at once, so these are not added up.
+    let may_wake =
+        |it: &MemorySample| !it.is_active && it.sandboxes > 0 && it.held + WAKING_CREDIT <= small.min(lead);
+    let idle = others.filter(|(it, _)| is_near_oom && surplus >= WAKING_CREDIT && may_wake(it));
     let count = active.clone().count() as u64;
     let credit = |(it, &grant): (&MemorySample, &u64)| {
         let debtors_share = small + scale(total - 2 * small, weight(debtor), weight(debtor) + weight(it));
         let borrowed = debtor.held.saturating_sub(debtors_share.max(debtor.shared));
-        (it.tenant, (borrowed / count).min(lead.saturating_sub(grant)) / step * step)
+        let guaranteed = if is_near_oom { small.saturating_sub(grant) } else { 0 };
+        let guaranteed = guaranteed.min(surplus / count);
+        (it.tenant, (borrowed / count).max(guaranteed).min(lead.saturating_sub(grant)) / step * step)
     };
-    active.map(credit).filter(|&(_, bytes)| bytes > 0).collect()
+    active
+        .map(credit)
+        .filter(|&(_, bytes)| bytes > 0)
+        .chain(idle.map(|(it, _)| (it.tenant, WAKING_CREDIT)))
+        .collect()
 }
 
 fn slack_weight(sample: &MemorySample) -> u64 {

@@ -16,8 +16,15 @@ pub struct WorkerMemory {
     pub sandboxes: u64,
     /// The setting `worker_memory_mb`, which is no hard limit.
     pub limit: Option<u64>,
-    /// The tenant that has been waiting for memory which there is none of.
-    pub starved: Option<TenantId>,
+    pub starved: Option<Starvation>,
+}
+
+/// A tenant has been waiting for memory which there is none of.
+#[derive(Clone, Copy, Debug)]
+pub struct Starvation {
+    pub tenant: TenantId,
+    /// See [`MemoryDecision::owed_bytes`](crate::MemoryDecision::owed_bytes).
+    pub owed_bytes: u64,
 }
 
 pub struct MemoryReadings {
@@ -62,8 +69,8 @@ impl WorkerMemory {
         let is_to_blame = sandboxes > share / 2;
         let budget = limit.map_or(share, |limit| limit.min(share));
         // Other tenants' reservations may be all that is available, so room is made for a starved tenant whatever the reading.
-        let machine_free =
-            (available as i64 - reserve as i64).min(starved.map_or(i64::MAX, |_| -(reserve as i64) / 4));
+        let machine_free = (available as i64 - reserve as i64)
+            .min(starved.map_or(i64::MAX, |it| -(it.owed_bytes.max(reserve / 4) as i64)));
         // Grants leave three times this, so only other programs or the worker itself can take it.
         let last_resort = total / 100;
         let free = under_the_limit.min(machine_free);
@@ -73,11 +80,11 @@ impl WorkerMemory {
             capacity: sandboxes.saturating_add_signed(free).clamp(budget / 8, budget),
             free,
             critical_shortfall: match starved {
-                Some(_) => last_resort,
+                Some(starved) => starved.owed_bytes.max(last_resort),
                 None if is_to_blame => last_resort.saturating_sub(available),
                 None => 0,
             },
-            starved,
+            starved: starved.map(|it| it.tenant),
             // The other half is for runs.
             max_starts: Some((available / 2 / START_BYTES).clamp(1, u32::MAX.into()) as u32),
             // What lies beyond a limit of the operator's is room too.

@@ -49,6 +49,8 @@ pub(crate) const SMALL_TENANT: f64 = 0.125;
 pub(crate) const NEAR_OOM: f64 = 0.25;
 /// Credit is a multiple of this, since every change is a system call.
 pub(crate) const CREDIT_STEP: f64 = 1.0 / 128.0;
+/// An idle small tenant's credit, in bytes. It lasts until the next round has seen that tenant wake.
+pub(crate) const WAKING_CREDIT: u64 = 16 << 20;
 /// A tenant's reservation is its peak of the last [`PEAK_LIFETIME`], times this.
 pub(crate) const PEAK_MARGIN: f64 = 1.25;
 pub(crate) const PEAK_LIFETIME: Duration = Duration::from_secs(10);
@@ -63,6 +65,8 @@ pub(crate) const MIN_SLACK: u64 = 4 << 20;
 pub(crate) const MIN_STEP: u64 = 1 << 20;
 /// Long enough for the scheduler to have read the memory, and evicted.
 pub(crate) const STARVED_AFTER: Duration = Duration::from_millis(200);
+/// The most that a neighbour gives up in one step, for each run of a tenant that is owed memory. It is the default `MemorySize`.
+pub(crate) const STEP_PER_RUN: u64 = 128 << 20;
 /// The tenant that wants more counts as this much larger, so that of two alike the steady one lives.
 pub(crate) const STARVED_HANDICAP: f64 = 4.0 / 3.0;
 /// How many times as far as others a tenant may pass its grant, while a neighbour is to lose a run for it.

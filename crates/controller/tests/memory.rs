@@ -276,3 +276,45 @@ fn there_is_no_credit_that_killing_a_borrowers_processes_would_not_repay() {
     assert_eq!(credits_mb(&[1000, 1000], &[800, 10], 795), [0, 0], "its files would stay");
     assert_eq!(credits_mb(&[1, 1000, 1000], &[300, 550, 10], 0), [0; 3], "the kernel might kill the second");
 }
+
+#[test]
+fn all_that_small_tenants_are_owed_is_taken_back_in_one_step() {
+    let mut worker = Worker::with_limits(&[1000; 4]);
+    worker.rounds(50, &[2000, 0, 0, 0]);
+    let decision = worker.rounds(25, &[2000, 110, 110, 110]);
+    assert_eq!(worker.victim(decision.starved), 0);
+
+    let left_mb = worker.held_mb()[0] - decision.owed_bytes / MB;
+    worker.rounds(10, &[left_mb, 110, 110, 110]);
+
+    assert_eq!(worker.held_mb()[1..], [110; 3]);
+    assert!(left_mb > 550, "the hog lost more than their parts");
+}
+
+#[test]
+fn a_trickle_of_memory_does_not_keep_a_small_tenant_waiting() {
+    let mut worker = Worker::with_limits(&[1000; 2]);
+    worker.rounds(50, &[2000, 0]);
+    let hog_mb = worker.held_mb()[0];
+
+    let mut decisions = (0..30).map(|round| worker.round(&[hog_mb - round, 120]));
+
+    assert!(decisions.any(|it| it.starved == Some(TenantId(1)) && it.owed_bytes > 0));
+}
+
+#[test]
+fn a_small_tenant_has_credit_for_its_part_though_two_hogs_share_the_worker() {
+    let mut worker =
+        Worker { controller: MemoryController::with_credit(0.5), ..Worker::with_limits(&[1000; 3]) };
+    let decision = worker.rounds(50, &[450, 440, 10]);
+    assert!(worker.tenants[2].grant + decision.credit_of(TenantId(2)) > 115 * MB, "{decision:?}");
+}
+
+#[test]
+fn an_idle_tenant_beside_a_hog_has_credit_with_which_to_wake() {
+    let mut worker =
+        Worker { controller: MemoryController::with_credit(0.5), ..Worker::with_limits(&[1000; 2]) };
+    worker.tenants[1].sandboxes = 1;
+    assert_eq!(worker.rounds(50, &[300, 0]).credit_of(TenantId(1)), 0, "its grant has slack enough");
+    assert_eq!(worker.rounds(50, &[2000, 0]).credit_of(TenantId(1)), 16 * MB);
+}

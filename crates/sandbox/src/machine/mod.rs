@@ -394,7 +394,7 @@ impl Machine {
     }
 
     /// The tenant that has been waiting for memory which there is none of.
-    pub fn starved_tenant(&self) -> Option<TenantId> {
+    pub fn starved_tenant(&self) -> Option<controller::Starvation> {
         self.0.resources.memory.starved()
     }
 

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
 
-use controller::{MemoryController, MemorySample};
+use controller::{MemoryController, MemorySample, Starvation};
 use linux::cgroup::OwnedCgroup;
 use model::TenantId;
 
@@ -27,16 +27,15 @@ pub(crate) struct MemoryStatus {
     /// The kernel's caches that dead sandboxes have left, as the worker last estimated them.
     pub leftovers: AtomicU64,
     unassigned: AtomicU64,
-    starved: Mutex<Option<(TenantId, Weak<OwnedCgroup>)>>,
+    starved: Mutex<Option<(Starvation, Weak<OwnedCgroup>)>>,
 }
 
 impl MemoryStatus {
-    /// The tenant that has been waiting for memory which there is none of.
-    pub fn starved(&self) -> Option<TenantId> {
-        let (tenant, cgroup) = self.starved.lock().expect("nothing panics while holding it").clone()?;
+    pub fn starved(&self) -> Option<Starvation> {
+        let (starvation, cgroup) = self.starved.lock().expect("nothing panics while holding it").clone()?;
         // The last round may be long past, and nobody must lose a run for a tenant that has shrunk since.
         let cgroup = cgroup.upgrade()?;
-        cgroup.memory_bytes().is_ok_and(|used| cgroup.waits_for_memory(used)).then_some(tenant)
+        cgroup.memory_bytes().is_ok_and(|used| cgroup.waits_for_memory(used)).then_some(starvation)
     }
 
     pub fn grant_to_new(&self, tenant: &OwnedCgroup) {
@@ -101,8 +100,9 @@ impl MemorySharing {
         let decision = self.controller.decide(now - self.last_round, total, available, &samples);
         (self.total, self.last_round, self.due) = (total, now, now + decision.next_round);
 
-        *status.starved.lock().expect("nothing panics while holding it") =
-            decision.starved.map(|id| (id, Arc::downgrade(&tenants[&id].cgroup)));
+        *status.starved.lock().expect("nothing panics while holding it") = decision.starved.map(|tenant| {
+            (Starvation { tenant, owed_bytes: decision.owed_bytes }, Arc::downgrade(&tenants[&tenant].cgroup))
+        });
         status.unassigned.store(decision.unassigned, Relaxed);
         self.oom_victim.set(decision.oom_victim.map(|id| &tenants[&id].cgroup));
         let is_backed = self.oom_victim.is_known_to_kernel();
@@ -161,6 +161,7 @@ fn sample(id: TenantId, tenant: &mut Tenant, total: u64, now: Instant) -> Memory
         shared: memory.shared,
         grant: cgroup.grant(),
         sandboxes: cgroup.sandboxes(),
+        runs: cgroup.runs.load(Relaxed),
         is_active: tenant.is_active(now),
         is_waiting,
     }
