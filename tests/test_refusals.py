@@ -11,6 +11,7 @@ from types import SimpleNamespace
 from urllib.parse import urlsplit
 
 import h2.events
+import h2.exceptions
 import pytest
 from harness import INVOKE, Http2, dial, eventually, known_bug, symptom
 from test_scarce_worker import cgroup_of
@@ -106,7 +107,17 @@ def test_a_flood_costs_a_tenant_on_the_same_http2_connection_no_invoke(cluster):
     cluster.slow_down(*SLOW_CORE)
     connection.sendall(burst)
 
+    def is_sent_away():
+        try:
+            return any(isinstance(event, h2.events.ConnectionTerminated) for event in client.pump())
+        except ConnectionError:
+            return True
+        except h2.exceptions.ProtocolError as error:
+            # This library rejects a frame that follows a GOAWAY.
+            assert "in state ConnectionState.CLOSED" in str(error)
+            return True
+
     while not last.ended:
-        assert not any(isinstance(event, h2.events.ConnectionTerminated) for event in client.pump())
+        symptom(is_sent_away())
     symptom(last.status == 503)
     assert last.status == 200

@@ -385,5 +385,6 @@ def test_a_tenant_gets_its_share_of_seats_beside_runs_that_sleep(own_cluster):
                 before, run = hold.runs, pool.submit(tenant.invoke, event=hold.event)
                 eventually(lambda hold=hold, before=before, run=run: hold.runs > before or run.done())
 
-        symptom(run.done() and "ServiceException" in str(run.exception()), buying.runs)
+        refusal = run.done() and run.exception()
+        symptom(refusal and refusal.response["ResponseMetadata"]["HTTPStatusCode"] == 503, refusal)
         assert buying.runs == 6

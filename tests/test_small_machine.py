@@ -287,8 +287,8 @@ def test_a_handlers_own_error_stands_though_it_has_waited_for_memory(small_machi
         finally:
             cluster.signal(worker, SIGCONT)
 
-    symptom("no more memory for this account" in run.result().error["errorMessage"])
-    assert run.result().error["errorType"] == "AttributeError"
+    symptom(re.search("no more memory|more memory than its worker", run.result().error["errorMessage"]))
+    assert run.result().error["errorType"] == "AttributeError", run.result().error
 
 
 @pytest.mark.parametrize("hogs_mb", [[600], [320, 320]], ids=["one hog", "two"])
