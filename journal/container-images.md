@@ -8,7 +8,7 @@ connected wherever it liked. Unless a number is given, an option below was weigh
 | Who pulls | Control, once, into the bucket | Each worker: a start would need the registry, and 3,000 machines would have the tenant's login |
 | What is stored | Parts of up to 16 MiB, each an ordinary blob. Sealing, quotas, collection, backups, presigning and the relay needed no change, and a shared layer gives the same parts | One object, which needs streaming in all of those. A file system image: mounting takes root, and has the kernel parse a stranger's bytes. Zips: no hard links, and no file larger than a part |
 | Where layers are interpreted | In a model of the tree in control's memory, which yields steps with plain paths. Workers replay them under `RESOLVE_NO_SYMLINKS` | On control's disk: 10 GB for each pull, beside etcd. On workers: a bad image would be accepted, and then fail every start with 503 |
-| How a pull is confined | `oci-client` through a proxy of our own on the loopback | Checking the URI's host: redirects and token realms lead anywhere. The library takes no resolver, and reads manifests and errors whole, so the proxy also bounds bytes |
+| How a pull is confined | A client, at first `oci-client` and [now our own](bugs/token_servers_error_fails_pull.md), through a proxy of our own on the loopback | Checking the URI's host: redirects and token realms lead anywhere. The library takes no resolver, and reads manifests and errors whole, so the proxy also bounds bytes |
 | A pull that outlasts its call | Saved as in progress, under a lease that another control node takes over | Making the call wait: SDKs give up after 60 s |
 | A loading image that fills the cache | Neighbours overdraw the cache by what it has beyond its share. The disk's bound of twice the cache still holds | Limiting images to half of the cache: the default would refuse Lambda's 10 GB. Cancelling the load: on a busy worker it would never end |
 | A worker's memory for loads | An image queues for it with each part | Once for the whole image, as first built: six tenants kept all zips waiting. A room for images alone: more memory, and small images wait for large ones |

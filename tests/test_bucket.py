@@ -11,6 +11,7 @@ import pytest
 import urllib3
 from harness import BINARY, INVOKE, ROOT, SAMPLE, Load, at_once, eventually, refused, returning, run, zip_of
 from harness.bucket import stored_zips
+from harness.certificates import behind_tls, make_certificate
 from harness.stores import overwrite
 
 SMALL = "--workers", 2, "--partitions", 1
@@ -116,6 +117,24 @@ def test_workers_have_no_key_and_yet_fetch_code_without_the_control_plane(garage
     holders = [it for it in files if garage.key["secret_access_key"].encode() in it.read_bytes()]
     assert {file.parent.name.split("-")[0] for file in holders} == {"secrets", "control", "placement"}
     assert {file.stat().st_mode & 0o777 for file in holders} == {0o600}
+
+
+def test_a_stores_self_signed_certificate_serves_if_it_is_trusted_and_is_named_if_not(
+    garage, own_cluster, tmp_path, monkeypatch
+):
+    certificate = make_certificate(tmp_path, "127.0.0.1", is_authority=True)
+    monkeypatch.setenv("SSL_CERT_FILE", str(certificate))
+    monkeypatch.delenv("SSL_CERT_DIR", raising=False)
+    with behind_tls(garage.endpoints[0], certificate) as url:
+        cluster = own_cluster("--workers", 1, "--partitions", 1, garage.flag_for([url]))
+        tenant = cluster.new_tenant()
+
+        tenant.deploy(code=large("kept"))
+
+        assert tenant.invoke().result == "kept"
+        other = {"SSL_CERT_FILE": str(make_certificate(tmp_path, "other.example"))}
+        said = cluster.cli("doctor", env=other, check=False).stdout
+        assert "certificate: UnknownIssuer" in next(line for line in said.splitlines() if " bucket " in line)
 
 
 def test_a_deletion_that_lands_late_spares_a_new_upload_of_the_same_zip(cluster, tenant):

@@ -284,6 +284,93 @@ def test_a_malformed_token_is_refused_whenever_it_comes(open_for, tenant, regist
     assert "malformed token" in failure(tenant, f"http://{address}/static:1")
 
 
+def with_tokens(serve, registry, is_valid=bool, rule=lambda _: None):
+    """A registry whose tokens are numbered. `rule` may answer a request in its place."""
+    tokens = itertools.count()
+
+    def answer(request):
+        if ruled := rule(request):
+            return ruled
+        if request.path.startswith("/token?scope=repository%3Astatic%3Apull"):
+            return 200, {}, json.dumps({"access_token": str(next(tokens))}).encode()
+        if not is_valid(request.headers["Authorization"]):
+            return 401, {"WWW-Authenticate": f'Bearer realm="http://{address}/token"'}, b""
+        return redirect_to(registry, request)
+
+    return f"http://{(address := serve(answer))}"
+
+
+@pytest.mark.parametrize("status", [429, 503])
+@pytest.mark.parametrize("part", ["/v2/", "/token", "/manifests/", "/blobs/"])
+def test_a_deploy_outlasts_a_bad_moment_of_any_step(part, status, tenant, registry, serve):
+    """The first such call resolves the tag, and fails once. The pull's then fail until it has begun again."""
+    push_static(registry, "static:1")
+    calls = itertools.count()
+
+    def rule(request):
+        is_part = request.path == part if part == "/v2/" else part in request.path
+        return is_part and next(calls) in (0, 2, 3, 4, 5) and (status, {}, b"not now")
+
+    deploy(tenant, with_tokens(serve, registry, rule=rule) + "/static:1")
+
+
+def test_a_challenge_is_followed_at_any_call_and_whenever_a_token_has_expired(tenant, registry, serve):
+    push_static(registry, "static:1")
+    used = {None}
+
+    def is_valid(token):
+        return token not in used and not used.add(token)
+
+    url = with_tokens(serve, registry, is_valid, lambda request: request.path == "/v2/" and (200, {}, b"{}"))
+
+    deploy(tenant, f"{url}/static:1")
+
+    assert "login" in failure(tenant, with_tokens(serve, registry, is_valid=lambda _: False) + "/static:1")
+
+
+def test_a_server_that_a_registry_redirects_to_cannot_ask_for_its_password(tenant, serve):
+    heard = []
+
+    def asks(request):
+        heard.append(request.headers["Authorization"])
+        return 401, {"WWW-Authenticate": f'Bearer realm="http://{elsewhere}/token"'}, b""
+
+    elsewhere = serve(asks)
+    address = serve(lambda request: (307, {"Location": f"http://{elsewhere}{request.path}"}, b""))
+    tenant.connect("secretsmanager").create_secret(
+        Name=f"lanternfish/registries/{address.replace(':', '/')}",
+        SecretString=json.dumps({"username": "shop", "password": "hunter2"}),
+    )
+
+    assert "login" in failure(tenant, f"http://{address}/static:1")
+    assert set(heard) == {None}
+
+
+@pytest.mark.parametrize("part", ["/manifests/sha256:", "/blobs/"])
+def test_a_manifest_or_configuration_that_does_not_match_its_digest_is_refused(part, tenant, registry, serve):
+    push_static(registry, "static:1")
+
+    def answer(request):
+        headers = {"Accept": request.headers["Accept"]}
+        body = registry.call("GET", f"http://{registry.address}{request.path}", headers=headers).data
+        return 200, {}, body + b" " * (part in request.path)
+
+    assert "digest" in failure(tenant, f"http://{serve(answer)}/static@{registry.last['digest']}")
+
+
+def test_a_registrys_self_signed_certificate_serves_once_it_is_trusted(tenant, start_registry, tmp_path):
+    certificate = make_certificate(tmp_path, GRANTED, is_authority=True)
+    uri = push_static(start_registry(5444, certificate=certificate), "till:1")
+    trusted = {"certificate": certificate.read_text().split("-----BEGIN PRIVATE")[0]}
+    assert "certificate" in failure(tenant, uri)
+
+    tenant.connect("secretsmanager").create_secret(
+        Name=f"lanternfish/registries/{GRANTED}/5444", SecretString=json.dumps(trusted)
+    )
+
+    deploy(tenant, uri)
+
+
 def test_a_private_registry_takes_a_secret_which_a_limited_key_cannot_borrow(
     tenant, start_registry, tmp_path
 ):

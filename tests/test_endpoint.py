@@ -8,6 +8,7 @@ import ssl
 import pytest
 import urllib3
 from harness import BINARY, INVOKE, Http2, dial, refused, run
+from harness.certificates import behind_tls, make_certificate
 
 
 def invoke_from_afar(cluster, caller, scheme):
@@ -103,3 +104,18 @@ def test_changes_go_through_while_either_control_node_is_paused_or_dead(own_clus
     cluster.signal(first, signal.SIGKILL)
     assert tenant.http("GET", "/2015-03-31/functions").status == 503
     assert tenant.invoke().result["runs"] == 1
+
+
+@pytest.mark.parametrize("variable", ["AWS_CA_BUNDLE", "SSL_CERT_FILE"])
+def test_the_command_accepts_a_self_signed_certificate_that_it_is_told_to_trust(
+    tenant, tmp_path, monkeypatch, variable
+):
+    tenant.deploy()
+    certificate = make_certificate(tmp_path, "127.0.0.1", is_authority=True)
+    monkeypatch.delenv("AWS_CA_BUNDLE", raising=False)
+
+    with behind_tls(tenant.cluster.endpoints[0], certificate) as url:
+        env = tenant.env | {"AWS_ENDPOINT_URL": url}
+
+        assert "certificate" in run(BINARY, "logs", "sample", env=env, check=False).stderr
+        run(BINARY, "logs", "sample", env=env | {variable: str(certificate)})

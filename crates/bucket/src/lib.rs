@@ -342,7 +342,7 @@ impl Bucket {
                     };
                     tokio::task::spawn_blocking(look).await.map_err(|error| error.to_string())??;
                 }
-                attempt.await.map_err(|error| error.to_string())
+                attempt.await.map_err(|error| with_causes(&error))
             }
         };
         #[cfg(feature = "faults")]
@@ -383,6 +383,18 @@ fn folder_of(NodeConfig { settings, topology, node, .. }: &NodeConfig) -> anyhow
     };
     ensure!(shared.is_dir(), "{} is missing; mount the cluster's shared folder there", shared.display());
     Ok(shared.join(&settings.bucket.prefix))
+}
+
+/// `object_store` quotes the first of an error's sources, and leaves out the last, which name a certificate or a refused connection.
+fn with_causes(error: &object_store::Error) -> String {
+    let mut text = error.to_string();
+    for cause in std::iter::successors(std::error::Error::source(error), |cause| cause.source()) {
+        let cause = cause.to_string();
+        if !text.contains(&cause) {
+            text = format!("{text}: {cause}");
+        }
+    }
+    text
 }
 
 fn unless_absent<T>(outcome: object_store::Result<T>) -> object_store::Result<Option<T>> {

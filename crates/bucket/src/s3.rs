@@ -13,6 +13,7 @@ use object_store::path::Path;
 use object_store::signer::Signer;
 use object_store::{ClientOptions, RetryConfig};
 use reqwest::{Method, StatusCode, header};
+use trust::Trust;
 
 use crate::hedge::Hedger;
 use crate::{Error, Result};
@@ -122,18 +123,18 @@ pub(crate) async fn check_endpoints(settings: &BucketSettings) -> anyhow::Result
 }
 
 fn http_client(settings: &BucketSettings) -> anyhow::Result<reqwest::Client> {
-    let mut builder = reqwest::Client::builder()
+    let is_plain = settings.endpoints.iter().all(|endpoint| endpoint.starts_with("http://"));
+    let trust = if is_plain { Trust::nothing() } else { Trust::machine() };
+    reqwest::Client::builder()
+        .tls_backend_preconfigured(trust.client())
         .no_proxy()
         .redirect(reqwest::redirect::Policy::none())
         // With HTTP/2 a second attempt would share the connection on which the first is stuck.
         .http1_only()
         .connect_timeout(CONNECT_TIMEOUT)
-        .pool_idle_timeout(IDLE_TIMEOUT);
-    if settings.endpoints.iter().all(|endpoint| endpoint.starts_with("http://")) {
-        // The machine then needs no certificate authorities.
-        builder = builder.tls_certs_only([]);
-    }
-    builder.build().context("making a client for the bucket")
+        .pool_idle_timeout(IDLE_TIMEOUT)
+        .build()
+        .context("making a client for the bucket")
 }
 
 #[derive(Debug)]

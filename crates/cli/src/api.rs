@@ -19,7 +19,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::files;
-use crate::http_client::{plain_http, trusting};
+use crate::http_client::{for_api, plain_http, trusting};
 use crate::machine::Manifest;
 pub use crate::names::plain_name;
 use crate::plan::{self, OPERATOR_KEY_FILE, Plan};
@@ -86,8 +86,8 @@ pub struct Unreachable {
 impl Api {
     pub fn new(endpoints: Vec<String>, region: &str, key: &KeyPair) -> Result<Self> {
         let http = match std::env::var_os("AWS_CA_BUNDLE") {
-            Some(bundle) => trusting(bundle.as_ref())?,
-            None if endpoints.iter().any(|url| url.starts_with("https:")) => ClientBuilder::new().no_proxy(),
+            Some(bundle) => for_api(Some(bundle.as_ref()))?,
+            None if endpoints.iter().any(|url| url.starts_with("https:")) => for_api(None)?,
             None => plain_http(),
         };
         Self::over(http, endpoints, region, key)

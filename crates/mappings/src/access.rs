@@ -4,22 +4,17 @@ use std::sync::{Arc, LazyLock};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use model::{Account, BrokerAccess, Mapping, MappingSource, Qualifier, Secret};
-use rustls::client::WebPkiServerVerifier;
+use rustls::pki_types::PrivateKeyDer;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
-use rustls::{ClientConfig, InconsistentKeys, RootCertStore};
+use rustls::{ClientConfig, InconsistentKeys};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use trust::Trust;
 
 use crate::dial::Address;
-use crate::verifier::Verifier;
 
-static PUBLIC_ROOTS: LazyLock<Arc<RootCertStore>> = LazyLock::new(|| {
-    let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-    Arc::new(roots)
-});
+static MACHINE: LazyLock<Trust> = LazyLock::new(Trust::machine);
 
 #[derive(Default, PartialEq)]
 pub struct Credentials {
@@ -96,35 +91,26 @@ impl Credentials {
     }
 
     pub fn tls(&self) -> Result<Arc<ClientConfig>> {
-        let chain = |it: &Certificate| {
-            let chain =
-                CertificateDer::pem_slice_iter(it.certificate.as_bytes()).collect::<Result<Vec<_>, _>>();
-            chain.ok().filter(|chain| !chain.is_empty()).context("a secret's certificate is not in PEM")
-        };
-        let provider = wire::crypto_provider();
-        let config =
-            ClientConfig::builder_with_provider(provider.clone()).with_safe_default_protocol_versions()?;
-        let config = match &self.root {
-            None => config.with_root_certificates(PUBLIC_ROOTS.clone()),
+        let trust = match &self.root {
+            None => MACHINE.clone(),
             Some(root) => {
-                let (trusted, mut roots) = (chain(root)?, RootCertStore::empty());
-                trusted.iter().try_for_each(|it| roots.add(it.clone())).context("the root certificate")?;
-                let by_authority =
-                    WebPkiServerVerifier::builder_with_provider(roots.into(), provider.clone()).build()?;
-                config
-                    .dangerous()
-                    .with_custom_certificate_verifier(Arc::new(Verifier { trusted, by_authority }))
+                Trust::nothing().and_pem(root.certificate.as_bytes()).context("the root certificate")?
             }
         };
+        let config = trust.builder();
         Ok(Arc::new(match &self.client {
             None => config.with_no_client_auth(),
             Some(client) => {
                 let key = PrivateKeyDer::from_pem_slice(client.private_key.0.as_bytes());
                 let key =
                     key.map_err(|_| anyhow!("a secret's privateKey is not an unencrypted key in PEM"))?;
-                let key = provider.key_provider.load_private_key(key).context("the client's privateKey")?;
+                let key = wire::crypto_provider()
+                    .key_provider
+                    .load_private_key(key)
+                    .context("the client's privateKey")?;
                 // Only the broker need understand the certificate. `webpki` can't read X.509's first version.
-                let identity = CertifiedKey::new(chain(client)?, key);
+                let chain = trust::certificates_in(client.certificate.as_bytes());
+                let identity = CertifiedKey::new(chain.context("the client's certificate")?, key);
                 let is_mismatch = identity.keys_match() == Err(InconsistentKeys::KeyMismatch.into());
                 ensure!(!is_mismatch, "the client's certificate is not for its privateKey");
                 config.with_client_cert_resolver(Arc::new(SingleCertAndKey::from(identity)))

@@ -20,7 +20,6 @@ mod sqs;
 mod status;
 mod supervisor;
 mod tuning;
-mod verifier;
 
 pub use access::check_access;
 pub use filter::Filters;

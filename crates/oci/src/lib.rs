@@ -1,6 +1,7 @@
 //! Reads an image from an OCI registry, which is a stranger's. All calls here block, so make them on a thread of their own.
 
-mod login;
+mod client;
+mod digest;
 mod proxy;
 mod uri;
 
@@ -12,19 +13,16 @@ use std::sync::Arc;
 
 use anyhow::{Context, Error, Result, anyhow, ensure};
 use bytes::{Buf, Bytes};
-use futures::TryStreamExt;
-use futures::stream::BoxStream;
-use hex::FromHex;
 use model::{CodeHash, ContainerCommand, Secret};
-use oci_client::client::ClientProtocol;
-use oci_client::errors::{DigestError, OciDistributionError, OciErrorCode};
-use oci_client::secrets::RegistryAuth;
+use oci_spec::distribution::Reference;
+use ring::digest::SHA256;
 use serde::Deserialize;
 use tokio::runtime::{Builder, Runtime};
 use tokio_util::sync::CancellationToken;
 pub use uri::ImageUri;
 
-use crate::login::Login;
+use crate::client::Client;
+use crate::digest::DigestCheck;
 use crate::proxy::Proxy;
 
 pub const ARCHITECTURE: &str = if cfg!(target_arch = "aarch64") { "arm64" } else { "amd64" };
@@ -63,13 +61,16 @@ pub struct Manifest {
     pub environment: BTreeMap<String, Secret>,
 }
 
+#[derive(Deserialize)]
 pub struct Layer {
     digest: String,
+    #[serde(rename = "size")]
     pub bytes: u64,
 }
 
 pub struct Registry {
-    login: Login,
+    client: Client,
+    reference: Reference,
     driver: Driver,
 }
 
@@ -82,29 +83,44 @@ impl Registry {
         egress: Option<EgressCheck>,
         cancelled: CancellationToken,
     ) -> Result<Self> {
-        let connect = |protocol| {
+        let (reference, anonymous) = (&uri.reference, Credentials::default());
+        let connect = |scheme: &str| {
             let driver = Driver::start(egress.clone(), cancelled.clone())?;
-            let login = Login::new(uri.reference.clone(), protocol, credentials.cloned().unwrap_or_default());
-            login.client(&driver).map(|_| Self { login, driver })
+            let (origin, proxy) =
+                (format!("{scheme}://{}", reference.resolve_registry()), driver.proxy.as_ref());
+            let credentials = credentials.unwrap_or(&anonymous);
+            let client = Client::new(&origin, reference.repository(), credentials, proxy.map(|it| it.url()))?;
+            driver.run(client.greet())?;
+            anyhow::Ok(Self { client, reference: reference.clone(), driver })
         };
         if uri.is_plain_http {
-            return connect(ClientProtocol::Http);
+            return connect("http");
         }
-        connect(ClientProtocol::Https).or_else(|error| {
+        connect("https").or_else(|error| {
             let may_fall_back =
                 error.chain().any(is_not_tls) && uri.is_at_private_address() && credentials.is_none();
-            if may_fall_back { connect(ClientProtocol::Http) } else { Err(error) }
+            if may_fall_back { connect("http") } else { Err(error) }
         })
     }
 
     pub fn manifest(&self) -> Result<Manifest> {
-        let client = self.login.client(&self.driver)?;
-        let (manifest, digest, config) = self
-            .driver
-            .call(client.pull_manifest_and_config(&self.login.reference, &RegistryAuth::Anonymous))?;
-        ensure!((1..=MAX_LAYERS).contains(&manifest.layers.len()), "an image has 1 to {MAX_LAYERS} layers");
-        let digest = digest.strip_prefix("sha256:").and_then(|it| FromHex::from_hex(it).ok());
-        let file: ConfigFile = serde_json::from_str(&config).context("reading its configuration")?;
+        let parse =
+            |bytes: &[u8]| serde_json::from_slice::<ManifestFile>(bytes).context("reading its manifest");
+        let mut bytes = match self.reference.digest() {
+            Some(digest) => self.read_checked("manifests", digest)?,
+            None => self.read("manifests", self.reference.tag().unwrap_or("latest"))?,
+        };
+        if let Some(index) = parse(&bytes)?.manifests {
+            let is_ours = |it: &Platform| (&*it.os, &*it.architecture) == ("linux", ARCHITECTURE);
+            let entry = index.iter().find(|entry| entry.platform.as_ref().is_some_and(is_ours));
+            let entry = entry.with_context(|| format!("its index has no image for linux/{ARCHITECTURE}"))?;
+            bytes = self.read_checked("manifests", &entry.digest)?;
+        }
+        let ManifestFile { config, layers, .. } = parse(&bytes)?;
+        let (config, layers) = config.zip(layers).context("its manifest is not an OCI or Docker image's")?;
+        ensure!((1..=MAX_LAYERS).contains(&layers.len()), "an image has 1 to {MAX_LAYERS} layers");
+        let file: ConfigFile = serde_json::from_slice(&self.read_checked("blobs", &config.digest)?)
+            .context("reading its configuration")?;
         let (os, architecture) =
             (file.os.as_deref().unwrap_or("linux"), file.architecture.as_deref().unwrap_or(ARCHITECTURE));
         ensure!(
@@ -113,11 +129,9 @@ impl Registry {
         );
         let config = file.config.unwrap_or_default();
         let variables = config.env.iter().flatten().filter_map(|it| it.split_once('='));
-        let layers =
-            manifest.layers.into_iter().map(|it| Layer { digest: it.digest, bytes: it.size.max(0) as u64 });
         Ok(Manifest {
-            digest: CodeHash(digest.context("its digest is not SHA-256")?),
-            layers: layers.collect(),
+            digest: CodeHash(ring::digest::digest(&SHA256, &bytes).as_ref().try_into()?),
+            layers,
             environment: variables.map(|(name, value)| (name.into(), Secret(value.into()))).collect(),
             command: ContainerCommand {
                 entry_point: config.entrypoint.unwrap_or_default(),
@@ -129,11 +143,21 @@ impl Registry {
 
     /// Still compressed. Only its last read shows whether it matches its digest.
     pub fn layer(&self, layer: &Layer) -> Result<impl Read + '_> {
-        let client = self.login.client(&self.driver)?;
-        let stream =
-            self.driver.call(client.pull_blob_stream(&self.login.reference, layer.digest.as_str()))?.stream;
-        let stream = Box::pin(futures::StreamExt::fuse(stream));
-        Ok(LayerReader { stream, piece: Bytes::new(), bytes_left: layer.bytes, driver: &self.driver })
+        let check = DigestCheck::new(&layer.digest)?;
+        let answer = self.driver.run(self.client.get(&format!("blobs/{}", layer.digest)))?;
+        Ok(LayerReader { answer, check, piece: Bytes::new(), bytes_left: layer.bytes, driver: &self.driver })
+    }
+
+    fn read(&self, kind: &str, name: &str) -> Result<Bytes> {
+        self.driver
+            .run(async { anyhow::Ok(self.client.get(&format!("{kind}/{name}")).await?.bytes().await?) })
+    }
+
+    fn read_checked(&self, kind: &str, digest: &str) -> Result<Bytes> {
+        let mut check = DigestCheck::new(digest)?;
+        let bytes = self.read(kind, digest)?;
+        check.update(&bytes);
+        check.finish().map(|()| bytes)
     }
 
     /// Marks an error from reading a layer as [`Unavailable`], if that was its cause. Readers of archives drop the mark.
@@ -143,22 +167,9 @@ impl Registry {
     }
 }
 
-/// Whether the client's error is the network's or the server's, and says nothing of the image.
+/// Whether the client's error is the network's, and says nothing of the image.
 fn is_transient(error: &Error) -> bool {
-    let asks_for_retry = |status| matches!(status, 408 | 429 | 500..);
-    match error.downcast_ref() {
-        Some(OciDistributionError::ServerError { code, .. }) => asks_for_retry(*code),
-        Some(OciDistributionError::RegistryError { envelope, .. }) => {
-            envelope.errors.iter().any(|it| it.code == OciErrorCode::Toomanyrequests)
-        }
-        Some(OciDistributionError::RequestError(error)) => {
-            !error.is_redirect()
-                && !error.is_builder()
-                && error.status().is_none_or(|it| asks_for_retry(it.as_u16()))
-        }
-        Some(_) => false,
-        None => error.downcast_ref().and_then(io::Error::get_ref).is_some_and(|it| !it.is::<DigestError>()),
-    }
+    error.downcast_ref::<reqwest::Error>().is_some_and(|error| !error.is_redirect() && !error.is_builder())
 }
 
 /// Whether the server answered a handshake with something other than TLS.
@@ -170,6 +181,26 @@ fn is_not_tls(error: &(dyn std::error::Error + 'static)) -> bool {
             error.downcast_ref() == Some(&rustls::Error::from(rustls::InvalidMessage::InvalidContentType))
         }
     }
+}
+
+/// An index has `manifests`, and an image's own manifest the others.
+#[derive(Deserialize)]
+struct ManifestFile {
+    manifests: Option<Vec<Descriptor>>,
+    config: Option<Descriptor>,
+    layers: Option<Vec<Layer>>,
+}
+
+#[derive(Deserialize)]
+struct Descriptor {
+    digest: String,
+    platform: Option<Platform>,
+}
+
+#[derive(Deserialize)]
+struct Platform {
+    os: String,
+    architecture: String,
 }
 
 /// Any field may be null.
@@ -190,7 +221,8 @@ struct Config {
 }
 
 struct LayerReader<'a> {
-    stream: BoxStream<'static, io::Result<Bytes>>,
+    answer: reqwest::Response,
+    check: DigestCheck,
     piece: Bytes,
     bytes_left: u64,
     driver: &'a Driver,
@@ -199,9 +231,10 @@ struct LayerReader<'a> {
 impl Read for LayerReader<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         while self.piece.is_empty() {
-            let Some(piece) = self.driver.run(self.stream.try_next()).map_err(io::Error::other)? else {
-                return Ok(0);
+            let Some(piece) = self.driver.run(self.answer.chunk()).map_err(io::Error::other)? else {
+                return self.check.clone().finish().map(|()| 0).map_err(io::Error::other);
             };
+            self.check.update(&piece);
             let left = self.bytes_left.checked_sub(piece.len() as u64);
             self.bytes_left = left.ok_or_else(|| io::Error::other("it is larger than the manifest says"))?;
             self.piece = piece;
@@ -226,23 +259,10 @@ impl Driver {
         Ok(Self { runtime: Some(runtime), proxy, cancelled, was_unavailable: false.into() })
     }
 
-    fn call<T>(&self, call: impl Future<Output = Result<T, OciDistributionError>>) -> Result<T> {
-        use OciDistributionError::{AuthenticationFailure, UnauthorizedError};
-        self.run(call).map_err(|error| match error.downcast_ref() {
-            Some(AuthenticationFailure(_) | UnauthorizedError { .. }) => {
-                Denied("the registry wants a login, or has refused it".into()).into()
-            }
-            _ => error,
-        })
-    }
-
-    fn block_on<T>(&self, work: impl Future<Output = T>) -> T {
-        self.runtime.as_ref().expect("it has not been dropped").block_on(work)
-    }
-
     fn run<T, E: Into<Error>>(&self, work: impl Future<Output = Result<T, E>>) -> Result<T> {
         self.proxy.iter().for_each(|proxy| proxy.renew_allowance());
-        let result = self
+        let runtime = self.runtime.as_ref().expect("it has not been dropped");
+        let result = runtime
             .block_on(self.cancelled.run_until_cancelled(work))
             .ok_or_else(|| anyhow!("it was given up"))?;
         // The client sees only that the proxy has hung up.

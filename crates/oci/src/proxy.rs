@@ -1,7 +1,7 @@
 //! An HTTP proxy on the loopback, through which one client makes all its connections.
 //!
-//! `oci-client` follows redirects and token realms wherever they lead, and reads manifests, tokens and errors whole. A proxy
-//! is the only hook that it has. So this checks each address, and bounds the bytes that one call receives. It needs no
+//! The client follows redirects and token realms wherever they lead, and reads manifests and tokens whole. A proxy is the one
+//! place that sees all of its connections. So this checks each address, and bounds the bytes that one call receives. It needs no
 //! login: no sandbox reaches the loopback, and any other program there could connect by itself.
 
 use std::io;

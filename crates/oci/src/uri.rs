@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use anyhow::{Context, Error, Result, ensure};
 use model::CodeHash;
-use oci_client::Reference;
+use oci_spec::distribution::Reference;
 
 const MAX_BYTES: usize = 600;
 
