@@ -34,6 +34,8 @@ def handler(event, context):
         answer = getattr(boto3.client(event["service"]), event["call"])(**event["with"])
     except botocore.exceptions.ClientError as error:
         return error.response["Error"]["Code"]
+    if "SecretValues" in answer:
+        return [[it["Name"] for it in answer["SecretValues"]], [it["ErrorCode"] for it in answer["Errors"]]]
     return answer.get("SecretString", "done")
 """
 NODE = """import { SecretsManager } from "@aws-sdk/client-secrets-manager";
@@ -90,6 +92,46 @@ def test_a_secret_is_versioned_deleted_and_restored(tenant):
     ):
         with refused(400, "UnsupportedOperationException"):
             call()
+
+
+def test_a_batch_takes_filters_and_comes_in_pages(tenant):
+    secrets, names = tenant.connect("secretsmanager"), [f"shop/{n:02}" for n in range(22)]
+    for name in *names, "shop/gone", "payroll":
+        new_secret(tenant, name, name)
+    secrets.delete_secret(SecretId="shop/gone")
+    filters = {"Filters": [{"Key": "name", "Values": ["shop/"]}]}
+
+    first = secrets.batch_get_secret_value(**filters)
+    second = secrets.batch_get_secret_value(**filters, NextToken=first["NextToken"], MaxResults=2)
+
+    assert [[it["SecretString"] for it in page["SecretValues"]] for page in (first, second)] == [
+        names[:20],
+        names[20:],
+    ]
+    assert "NextToken" not in second and first["Errors"] == second["Errors"] == []
+    with refused(400, "InvalidParameterException", "not both"):
+        secrets.batch_get_secret_value(**filters, SecretIdList=["payroll"])
+
+
+def test_a_handler_may_filter_a_batch_only_if_its_role_may_list_secrets(tenant):
+    card, _, _ = (new_secret(tenant, name) for name in ("shop/card", "shop/bank", "payroll"))
+    reads = (
+        ("Allow", "secretsmanager:BatchGetSecretValue", "*"),
+        ("Allow", "secretsmanager:GetSecretValue", card),
+    )
+    deploy_reader(tenant, new_role(tenant, "till", *reads))
+
+    def by_name():
+        filters = {"Filters": [{"Key": "name", "Values": ["shop/card", "shop/bank"]}]}
+        return tenant.invoke(
+            event={"service": "secretsmanager", "call": "batch_get_secret_value", "with": filters}
+        ).result
+
+    assert by_name() == "AccessDeniedException"
+    set_policy(tenant, "till", *reads, ("Allow", "secretsmanager:List*", "*"))
+    assert by_name() == [["shop/card"], ["AccessDeniedException"]]
+    set_policy(tenant, "till", ("Allow", "*", "*"), ("Deny", "secretsmanager:ListSecrets", "*"))
+    assert by_name() == "AccessDeniedException"
 
 
 def test_a_handler_reads_only_what_its_versions_role_allows(tenant):

@@ -81,10 +81,7 @@ fn rule(statement: &Statement) -> Result<Option<PolicyRule>, ApiError> {
         return Err(malformed(format!("The resource '{bad}' must be an ARN or \"*\".")));
     }
     let resources: Vec<_> = resources.iter().map(|it| completed(it)).collect();
-    let covers = |action: &&str| {
-        let action = Text::new(&action.to_ascii_lowercase());
-        actions.iter().any(|pattern| action.fits(&pattern.to_ascii_lowercase())) != excludes_actions
-    };
+    let covers = |action: &&str| has_action(actions, action) != excludes_actions;
     let is_deny = statement.effect == Effect::Deny;
     let may_cover_logs = excludes_resources || resources.iter().any(|it| may_be_of_service(it, "logs"));
     if is_deny && may_cover_logs && UNDENIABLE.iter().any(covers) {
@@ -111,6 +108,30 @@ fn rule(statement: &Statement) -> Result<Option<PolicyRule>, ApiError> {
         return Err(unenforceable(format!("a policy variable in a resource of {action}")));
     }
     Ok(Some(PolicyRule { is_deny, actions, resources, excludes_resources }))
+}
+
+/// For an action that has no resource. A condition can't be checked, so a statement with one may deny, but allows nothing.
+pub fn rules_for(document: &PolicyDocument, action: &str) -> Vec<PolicyRule> {
+    let rule = |statement: &Statement| {
+        let (actions, excludes_actions) = either("Action", &statement.action, &statement.not_action).ok()?;
+        let (resources, excludes_resources) =
+            either("Resource", &statement.resource, &statement.not_resource).ok()?;
+        let is_deny = statement.effect == Effect::Deny;
+        let applies =
+            has_action(actions, action) != excludes_actions && (is_deny || statement.condition.is_empty());
+        applies.then(|| PolicyRule {
+            is_deny,
+            actions: vec![action.into()],
+            resources: resources.to_vec(),
+            excludes_resources,
+        })
+    };
+    statements(&document.text).iter().flatten().filter_map(rule).collect()
+}
+
+fn has_action(patterns: &[String], action: &str) -> bool {
+    let action = Text::new(&action.to_ascii_lowercase());
+    patterns.iter().any(|pattern| action.fits(&pattern.to_ascii_lowercase()))
 }
 
 /// AWS fills an ARN that has fewer than six fields with wildcards.

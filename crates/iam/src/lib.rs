@@ -18,7 +18,9 @@ use crate::wildcards::Text;
 pub const INVOKE: &str = "lambda:InvokeFunction";
 pub const GET_SECRET: &str = "secretsmanager:GetSecretValue";
 pub const DESCRIBE_SECRET: &str = "secretsmanager:DescribeSecret";
-/// All that a function can ask of the platform.
+/// Only for a batch that has filters. A stored policy has no rules for it, so those are read from its text each time.
+const LIST_SECRETS: &str = "secretsmanager:ListSecrets";
+/// All else that a function can ask of the platform.
 const ENFORCED: [&str; 4] = [INVOKE, GET_SECRET, DESCRIBE_SECRET, "secretsmanager:BatchGetSecretValue"];
 
 pub const LAMBDA: &str = "lambda.amazonaws.com";
@@ -53,8 +55,16 @@ fn allows(account: &Account, assumed: Assumed, service: &str, action: &str, reso
             && rule.resources.iter().any(|it| resource.fits(it)) != rule.excludes_resources
     };
     let allow = |documents: &mut dyn Iterator<Item = &PolicyDocument>| {
-        let mut rules = documents.flat_map(|document| &document.rules).filter(applies).peekable();
-        rules.peek().is_some() && rules.all(|rule| !rule.is_deny)
+        let decide = |rules: &mut dyn Iterator<Item = &PolicyRule>| {
+            let mut rules = rules.filter(applies).peekable();
+            rules.peek().is_some() && rules.all(|rule| !rule.is_deny)
+        };
+        if action == LIST_SECRETS {
+            return decide(
+                &mut Vec::from_iter(documents.flat_map(|it| document::rules_for(it, action))).iter(),
+            );
+        }
+        decide(&mut documents.flat_map(|document| &document.rules))
     };
     let attached = role.attached.iter().filter_map(|arn| document_of(account, arn));
     allow(&mut role.inline.values().chain(attached))

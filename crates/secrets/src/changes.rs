@@ -12,7 +12,7 @@ use crate::{
     seconds,
 };
 
-const MAX_SECRETS: usize = 10_000;
+pub const MAX_SECRETS: usize = 10_000;
 const MAX_VALUE_BYTES: usize = 65_536;
 const MAX_STAGES: usize = 20;
 /// Beyond this, versions that have no stage and are over a day old are dropped, as on AWS.

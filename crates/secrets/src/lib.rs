@@ -21,6 +21,8 @@ type Result<T = Value> = std::result::Result<T, ApiError>;
 
 const CURRENT: &str = StoredSecret::CURRENT_STAGE;
 const PREVIOUS: &str = "AWSPREVIOUS";
+/// The most values that one call gives.
+const MAX_BATCH: usize = 20;
 
 pub enum Operation {
     Read(fn(&Account, &Call) -> Result),
@@ -85,14 +87,14 @@ struct Tag {
 }
 
 impl Request {
-    /// How often serving it asks what the caller may do.
+    /// How often serving it asks what the caller may do. Filters count as one for each secret that they may have to read.
     pub fn decisions(&self) -> usize {
-        1 + self.secret_id_list.len()
+        1 + if self.filters.is_empty() { self.secret_id_list.len() } else { changes::MAX_SECRETS }
     }
 
     /// The bounds are those of Secrets Manager's model.
     fn check_bounds(&self) -> Result<()> {
-        at_most("secretIdList", self.secret_id_list.len(), 20)?;
+        at_most("secretIdList", self.secret_id_list.len(), MAX_BATCH)?;
         for id in self.secret_id_list.iter().chain([&self.secret_id]) {
             at_most("secretId", id.len(), 2048)?;
         }

@@ -5,14 +5,30 @@ use std::collections::BTreeSet;
 
 use model::{Account, SecretVersion, StoredSecret};
 use serde::Deserialize;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::reads::{describe, describe_version, identify};
 use crate::{Call, Request, Result, is_expired};
 
 const MAX_LISTED: usize = 100;
 
-pub fn secrets(account: &Account, Call { request, now_unix_ms, .. }: &Call) -> Result {
+pub fn secrets(account: &Account, call: &Call) -> Result {
+    let describe = |secret: &StoredSecret| describe(secret, "SecretVersionsToStages");
+    let (page, token) = page(account, call, page_size(&call.request), describe);
+    let mut answer = json!({ "SecretList": page });
+    if let Some(token) = token {
+        answer["NextToken"] = json!(token);
+    }
+    Ok(answer)
+}
+
+/// The next secrets that pass the request's filters, and a token if there are more.
+pub fn page(
+    account: &Account,
+    Call { request, now_unix_ms, .. }: &Call,
+    most: usize,
+    describe: impl Fn(&StoredSecret) -> Value,
+) -> (Vec<Value>, Option<String>) {
     let is_shown = |it: &&StoredSecret| {
         it.deleted_unix_ms.is_none() || request.include_planned_deletion && !is_expired(it, *now_unix_ms)
     };
@@ -25,13 +41,8 @@ pub fn secrets(account: &Account, Call { request, now_unix_ms, .. }: &Call) -> R
     rest.retain(|(key, _)| request.next_token.is_empty() || order(key, &request.next_token).is_gt());
     rest.sort_unstable_by(|one, other| order(&one.0, &other.0));
     let wanted = rest.into_iter().filter(|(_, secret)| passes(secret, &request.filters));
-    let (page, last) =
-        model::take_page(wanted, page_size(request), |(_, it)| describe(it, "SecretVersionsToStages"));
-    let mut answer = json!({ "SecretList": page });
-    if let Some((key, _)) = last {
-        answer["NextToken"] = json!(key);
-    }
-    Ok(answer)
+    let (page, last) = model::take_page(wanted, most, |(_, secret)| describe(secret));
+    (page, last.map(|(key, _)| key))
 }
 
 pub fn versions(account: &Account, call: &Call) -> Result {

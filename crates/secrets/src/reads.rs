@@ -5,7 +5,9 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
 
-use crate::{CURRENT, Call, Result, check_not_deleted, in_own_terms, listing, records, seconds};
+use crate::{
+    CURRENT, Call, MAX_BATCH, Request, Result, check_not_deleted, in_own_terms, listing, records, seconds,
+};
 
 pub fn operation(name: &str) -> Option<fn(&Account, &Call) -> Result> {
     Some(match name {
@@ -38,28 +40,34 @@ fn value(account: &Account, call: &Call, id: &str) -> Result {
 }
 
 fn values(account: &Account, call: &Call) -> Result {
-    let ids = &call.request.secret_id_list;
-    if !call.request.filters.is_empty() {
-        return Err(ApiError::unsupported("BatchGetSecretValue with Filters"));
+    let Request { secret_id_list: ids, filters, max_results, .. } = &call.request;
+    if ids.is_empty() == filters.is_empty() {
+        return Err(ApiError::invalid("Give either SecretIdList or Filters, but not both."));
     }
-    if ids.is_empty() {
-        return Err(ApiError::malformed("secretIdList", "not be empty"));
+    let needed = ["secretsmanager:BatchGetSecretValue"].into_iter();
+    let mut needed = needed.chain((!filters.is_empty()).then_some("secretsmanager:ListSecrets"));
+    if let Some(action) = needed.find(|action| !(call.may)(action, "*")) {
+        return Err(ApiError::forbidden(format!("The function's role does not allow {action} on *.")));
     }
-    if !(call.may)("secretsmanager:BatchGetSecretValue", "*") {
-        return Err(ApiError::forbidden(
-            "The function's role does not allow secretsmanager:BatchGetSecretValue on *.",
-        ));
-    }
-    let (mut values, mut errors) = (Vec::new(), Vec::new());
-    for id in ids {
-        match value(account, call, id).map_err(in_own_terms) {
-            Ok(value) => values.push(value),
-            Err(error) => {
-                errors.push(json!({ "SecretId": id, "ErrorCode": error.kind, "Message": error.message }))
-            }
+    let read = |id: &str| {
+        let refusal =
+            |error: ApiError| json!({ "SecretId": id, "ErrorCode": error.kind, "Message": error.message });
+        value(account, call, id).map_err(in_own_terms).unwrap_or_else(refusal)
+    };
+    let (results, token) = match ids.is_empty() {
+        true => {
+            let most = max_results.unwrap_or(MAX_BATCH).clamp(1, MAX_BATCH);
+            listing::page(account, call, most, |secret| read(&secret.arn))
         }
+        false => (ids.iter().map(|id| read(id)).collect(), None),
+    };
+    let (errors, values): (Vec<_>, Vec<_>) =
+        results.into_iter().partition(|it| it.get("ErrorCode").is_some());
+    let mut answer = json!({ "SecretValues": values, "Errors": errors });
+    if let Some(token) = token {
+        answer["NextToken"] = json!(token);
     }
-    Ok(json!({ "SecretValues": values, "Errors": errors }))
+    Ok(answer)
 }
 
 pub fn identify(secret: &StoredSecret) -> Value {
