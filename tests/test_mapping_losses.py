@@ -12,7 +12,7 @@ import pytest
 import test_mappings
 from confluent_kafka import KafkaException, TopicPartition
 from confluent_kafka.admin import NewPartitions, NewTopic
-from harness import eventually, refused, zip_of
+from harness import Hold, eventually, known_bug, refused, symptom, zip_of
 from harness.brokers import BROKERS, NETWORK, PLAIN, RELAY_PORT, RELAYED_PORT, Topic
 from harness.events import runs
 from harness.relay import relay
@@ -25,7 +25,7 @@ brokers, cluster, tenant = test_mappings.brokers, test_mappings.cluster, test_ma
 
 COMPACTION = {"cleanup.policy": "compact", "segment.ms": "1", "min.cleanable.dirty.ratio": "0"}
 # The keys of Kafka's calls.
-FETCH, METADATA, API_VERSIONS = 1, 3, 18
+FETCH, METADATA, OFFSET_FETCH, API_VERSIONS = 1, 3, 9, 18
 
 
 def filters(pattern, field="body"):
@@ -184,8 +184,9 @@ def test_latest_needs_no_timestamps_when_the_record_before_its_end_has_gone(tena
 
 
 @contextmanager
-def kafka_proxy(brokers, before_fetch, has_ids):
-    """Gives its address. Without IDs, it offers Metadata only up to version 9, as brokers do before Kafka 2.8."""
+def kafka_proxy(brokers, before_call, has_ids, fetches_by_id=True, call=FETCH):
+    """Gives its address. It can hide the calls that brokers lack before Kafka 2.8, which has IDs, or 3.1, which fetches by them."""
+    newest = {METADATA: 9, FETCH: 12} if not has_ids else {} if fetches_by_id else {FETCH: 12}
 
     def receive(link):
         length = link.recv(4, socket.MSG_WAITALL)
@@ -196,13 +197,14 @@ def kafka_proxy(brokers, before_fetch, has_ids):
     def converse(near):
         with suppress(OSError), near, socket.create_connection((BROKERS, RELAYED_PORT)) as far:
             while request := receive(near):
-                if (key := int.from_bytes(request[4:6])) == FETCH:
-                    before_fetch()
+                if (key := int.from_bytes(request[4:6])) == call:
+                    before_call()
                 far.sendall(request)
                 answer = bytearray(receive(far))
-                for entry in range(14, len(answer), 6) if key == API_VERSIONS and not has_ids else []:
-                    if int.from_bytes(answer[entry : entry + 2]) == METADATA:
-                        answer[entry + 5] = 9
+                for entry in range(14, len(answer), 6) if key == API_VERSIONS else []:
+                    answer[entry + 5] = newest.get(
+                        int.from_bytes(answer[entry : entry + 2]), answer[entry + 5]
+                    )
                 near.sendall(answer)
 
     def accept(listener):
@@ -230,7 +232,7 @@ def test_a_topic_that_is_made_anew_is_noticed_though_all_of_the_old_ones_records
     def before_fetch():
         if is_armed.is_set() and not is_made.is_set():
             is_held.set()
-            # A broker may itself hold a fetch for 2 s, and a lane allows a second more.
+            # Longer than a broker may itself hold a fetch.
             time.sleep(3.2 * (fetch_is == "late"))
             is_made.wait()
             if fetch_is == "lost":
@@ -249,21 +251,88 @@ def test_a_topic_that_is_made_anew_is_noticed_though_all_of_the_old_ones_records
         tenant.client.delete_event_source_mapping(UUID=uuid)
 
 
-class Skipped(Exception):
-    pass
+@pytest.mark.parametrize("release", ["2.7", "2.8", "3.1"])
+def test_a_topic_that_is_made_anew_during_a_short_run_is_read_from_its_beginning(tenant, brokers, release):
+    topic = brokers.topic(partitions=1)
+    producer = topic.producer(**{"retry.backoff.ms": 10, "topic.metadata.refresh.fast.interval.ms": 10})
+    with kafka_proxy(brokers, lambda: None, release >= "2.8", release >= "3.1") as address, Hold() as hold:
+        uuid = connect(tenant, topic.at(address), MaximumBatchingWindowInSeconds=0)
+        topic.send([{"n": 0}])
+        eventually(topic.is_drained)
+        topic.send([{"n": 1} | hold.event])
+        eventually(lambda: hold.runs)
+
+        make_anew(topic)
+        topic.send([{"n": n} for n in range(2, 6)], producer)
+        hold.release()
+
+        assert set(eventually(lambda: 5 in (it := numbers(tenant)) and it)) == set(range(6))
+        tenant.client.delete_event_source_mapping(UUID=uuid)
+
+
+@pytest.mark.parametrize("release", ["2.7", "2.8", "3.1"])
+def test_so_is_one_that_is_made_anew_while_a_fetch_is_on_its_way(tenant, brokers, release):
+    topic, is_armed, is_held, is_made = brokers.topic(partitions=1), *(threading.Event() for _ in range(3))
+    topic.send([{"n": 0}, {"n": 1}])
+
+    def before_fetch():
+        if is_armed.is_set():
+            is_held.set()
+            is_made.wait()
+
+    with kafka_proxy(brokers, before_fetch, release >= "2.8", release >= "3.1") as address:
+        uuid = connect(tenant, topic.at(address))
+        eventually(topic.is_drained)
+        is_armed.set()
+        eventually(is_held.is_set)
+
+        make_anew(topic)
+        topic.send([{"n": n} for n in range(2, 6)])
+        is_made.set()
+
+        assert set(eventually(lambda: 5 in (it := numbers(tenant)) and it)) == set(range(6))
+        tenant.client.delete_event_source_mapping(UUID=uuid)
+
+
+def committed(topic):
+    with topic.consumer() as consumer:
+        return consumer.committed([TopicPartition(topic.name, 0)], 30)[0]
+
+
+def reset(topic, offset, keeps_mark):
+    """As Kafka's tools do, or as a script that changes only the offset of what it has read."""
+    metadata = committed(topic).metadata if keeps_mark else ""
+    with topic.consumer() as consumer:
+        consumer.commit(offsets=[TopicPartition(topic.name, 0, offset, metadata)], asynchronous=False)
+
+
+@pytest.mark.parametrize("case", ["back", "back_with_our_mark", "past_a_failing_record", "during_a_run"])
+def test_an_offset_that_is_reset_while_its_mapping_is_enabled_is_obeyed(tenant, brokers, case):
+    """Kafka has no conditional commit, so the proxy keeps the reset from falling between the mapping's read and its commit."""
+    topic, resets, hold = brokers.topic(partitions=1), [], Hold()
+    failing = {"fail_until": time.time() + 3600, "throw": True}
+    second = {"past_a_failing_record": failing, "during_a_run": hold.event}.get(case, {})
+    topic.send([{"n": 0}, {"n": 1} | second, {"n": 2}])
+
+    with hold, kafka_proxy(brokers, lambda: resets and resets.pop()(), True, call=OFFSET_FETCH) as address:
+        uuid = connect(tenant, topic.at(address), BatchSize=1)
+        eventually(lambda: committed(topic).offset == (1 if second else 3))
+        eventually(lambda: case != "during_a_run" or hold.runs)
+
+        resets.append(partial(reset, topic, 2 * (second is failing), case == "back_with_our_mark"))
+
+        eventually(lambda: not resets)
+        eventually(
+            lambda: (
+                hold.release() or (numbers(tenant).count(0) == 2 or second is failing) and topic.is_drained()
+            )
+        )
+        eventually(lambda: numbers(tenant)[-1] == 2 and last_result(tenant, uuid) == "OK")
+        tenant.client.delete_event_source_mapping(UUID=uuid)
 
 
 @pytest.mark.parametrize(
-    "why",
-    [
-        "compacted",
-        pytest.param(
-            "too_slow",
-            marks=pytest.mark.xfail(
-                strict=True, raises=Skipped, reason="journal/bugs/latest_skips_start_of_recreated_topic.md"
-            ),
-        ),
-    ],
+    "why", ["compacted", pytest.param("too_slow", marks=known_bug("latest_skips_start_of_recreated_topic"))]
 )
 def test_latest_skips_nothing_with_neither_an_id_nor_a_record_to_compare(tenant, brokers, why):
     topic, may_fetch = brokers.topic(partitions=1), threading.Event()
@@ -283,8 +352,9 @@ def test_latest_skips_nothing_with_neither_an_id_nor_a_record_to_compare(tenant,
 
         eventually(lambda: numbers(tenant) or "topic IDs" in last_result(tenant, uuid))
         tenant.client.delete_event_source_mapping(UUID=uuid)
-    if numbers(tenant)[:1] not in ([], [0]):
-        raise Skipped
+    first = numbers(tenant)[:1]
+    symptom(why == "too_slow" and first == [2], first)
+    assert first in ([], [0])
 
 
 def test_at_timestamp_runs_no_earlier_record_from_behind_an_open_transaction(tenant, brokers):
@@ -338,12 +408,16 @@ def test_at_timestamp_waits_for_a_time_that_is_yet_to_come(tenant, brokers):
     assert eventually(lambda: 1 in (it := numbers(tenant)) and it) == [0, 1]
 
 
-@pytest.mark.parametrize("change", ["disable", "delete", "limit", "suspend"])
+@pytest.mark.parametrize("change", ["disable", "delete", "limit", "suspend", "function", "alias", "version"])
 def test_a_message_that_is_sent_after_its_mapping_was_stopped_is_not_received(cluster, brokers, change):
     def stopped_queue():
         """None if the call gave up waiting for the dispatcher, as it may on a stalled machine."""
         tenant, queue = set_up(cluster.new_tenant()), brokers.queue()
-        uuid = connect(tenant, queue.source)
+        tenant.client.publish_version(FunctionName="mail")
+        if change == "alias":
+            tenant.client.create_alias(FunctionName="mail", Name="live", FunctionVersion="1")
+        name = {"alias": "mail:live", "version": "mail:1"}.get(change, "mail")
+        uuid = tenant.client.create_event_source_mapping(FunctionName=name, **queue.source)["UUID"]
         queue.send([{"n": 0}])
         eventually(queue.is_drained)
 
@@ -352,6 +426,10 @@ def test_a_message_that_is_sent_after_its_mapping_was_stopped_is_not_received(cl
             tenant.client.delete_event_source_mapping(UUID=uuid)
         elif change == "limit":
             tenant.client.put_function_concurrency(FunctionName="mail", ReservedConcurrentExecutions=0)
+        elif change in ("function", "version"):
+            tenant.client.delete_function(FunctionName=name)
+        elif change == "alias":
+            tenant.client.delete_alias(FunctionName="mail", Name="live")
         elif change == "suspend":
             cluster.cli("tenant", "suspend", tenant.name)
         elif tenant.client.update_event_source_mapping(UUID=uuid, Enabled=False)["State"] == "Disabling":

@@ -38,13 +38,17 @@ pytestmark = pytest.mark.xdist_group("mappings")
 
 # A message fails on its first `fail` deliveries: from Kafka, which does not count them, until the time `fail_until`.
 HANDLER = """
-import base64, json, time
+import base64, json, os, time
 
 def handler(event, context):
     records = event["Records"] if "Records" in event else sum(event["records"].values(), [])
     bodies = [json.loads(it["body"] if "body" in it else base64.b64decode(it["value"])) for it in records]
     began = time.time()
     time.sleep(max(body.get("sleep", 0) for body in bodies))
+    for hold in (f"/tmp/{body['hold']}" for body in bodies if "hold" in body):
+        open(hold, "w").close()
+        while os.path.exists(hold):
+            time.sleep(0.01)
     failed = [
         record for record, body in zip(records, bodies)
         if int(record.get("attributes", {}).get("ApproximateReceiveCount", 1)) <= body.get("fail", 0)

@@ -16,6 +16,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     _ = answers::offsets(&mut Reader(bytes));
     _ = answers::epoch_end(&mut Reader(bytes));
     _ = answers::fetched(&mut Reader(bytes)).map(check);
+    _ = answers::fetched_by_id(&mut Reader(bytes)).map(check);
 
     // The fuzzer would never guess a checksum, so the bytes are also taken as the body of a batch.
     let (length, checksum) = ((bytes.len() as u32 + 9).to_be_bytes(), crc32c::crc32c(bytes).to_be_bytes());

@@ -15,9 +15,31 @@ Another model found that `AT_TIMESTAMP`'s starting offsets outlived their topic 
 
 **Rejected:** Letting the ID overrule a record that matches. A copy of a topic on other brokers has another ID, and all of it would run again after a failover.
 
-**Left:** Fetches name their topic. So one that is deleted, made anew and filled beyond the offset within the 3 s for which a fetch may be on its way goes unnoticed. Fetching by ID needs Kafka 3.1, and was not built.
-Before Kafka 2.8, a compacted topic is [still not known](latest_skips_start_of_recreated_topic.md).
-
 **Test:** `test_a_topic_that_is_made_anew_is_noticed_though_all_of_the_old_ones_records_had_expired` in `tests/test_mapping_losses.py`.
 
-**Cost:** Two more calls on each of a lane's connections, and whenever it has no record to compare.
+## During any short run
+
+**Found by:** A model testing outside services.
+
+**Showed:** A topic was deleted, made anew and refilled during a run of under a second. 10 of its 30 records ran, and the mapping said `OK`. We had written that this takes a delayed fetch, which was wrong.
+
+**Cause:** A lane fetched by name, and trusted its last check for a second. Any such time leaves a gap, since a check before a fetch says nothing of the fetch.
+
+**Fix:** Every fetch that brings records proves its own topic. Both timers are gone.
+
+| Brokers | The proof | Its cost |
+|---|---|---|
+| From 3.1 | Fetch version 13 names the topic by its ID | None |
+| 2.8 and 3.0 | The same broker still gives that ID after the fetch. IDs are never used again | One small call |
+| Older | The last record that was read is still in its place after the fetch | One batch is fetched again |
+
+A failed proof ends the connection, and the next one runs the old check, so a copy on other brokers is still read on. That check now asks for the ID first, and reads the record by it. In the other order,
+an old topic's offset could have been given the new one's ID. `AT_TIMESTAMP`'s starting offsets carry their topic's ID too.
+
+**Tried:** We first took it that nothing helps without IDs, and only checked before the fetch that follows each run. That leaves a fetch that is on its way. Checking afterwards costs the same, and leaves nothing but a record that is gone.
+Its risk is a quota: a large fetch could use it up, and a throttled check would then drop the records for ever. So that check waits out the throttle with the answer in hand.
+
+**Left:** Without IDs, a compacted topic is [still not known](latest_skips_start_of_recreated_topic.md).
+
+**Test:** `test_a_topic_that_is_made_anew_during_a_short_run_is_read_from_its_beginning` and `test_so_is_one_that_is_made_anew_while_a_fetch_is_on_its_way`. On 0.4.0 all six cases skipped two of four records.
+The broker is Kafka 4.1, and a proxy hides its later calls. No older one has been run.

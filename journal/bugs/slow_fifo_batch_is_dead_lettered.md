@@ -6,8 +6,8 @@
 
 **Cause:** Messages are hidden for longer by the time that the last answer took, which says nothing of the first, or of one that follows small ones. A FIFO batch that has become visible is let go, since another may have it.
 
-**Fix:** A FIFO queue's messages are always hidden for 20 s more, as any are on a starved machine. One that fails still comes back after the queue's own timeout, if the mapping may change its visibility.
+**Fix:** A FIFO queue's messages are received with at least 22 s. The time is [set again before the run](handlers_backoff_is_overwritten.md), so one that fails still comes back after the queue's own timeout, if the mapping may change its visibility.
 
 **Test:** `test_a_fifo_batch_runs_though_it_takes_longer_to_arrive_than_its_visibility_timeout` in `tests/test_mapping_losses.py`.
 
-**Cost:** What a lost dispatcher held comes back 20 s later. An answer that takes over 20 s longer than the last, and than the timeout, still uses up a receive.
+**Cost:** One more call for each batch, if the queue's timeout is under 22 s. An answer that takes longer than both, and than twice the last one's time more, still uses up a receive. Any such bound could only be moved.

@@ -19,6 +19,7 @@ use crate::error::{Error, Result, unavailable};
 use crate::keys::{self, check_unrevoked, signing_key};
 use crate::liveness::arrival;
 use crate::quotas::{Enforcement, Metered, Quotas};
+use crate::triggers::mappings::{stopped_queues, until_stopped};
 use crate::{Control, access};
 
 /// A tenant's calls in progress on one node. More get 429, except deletions, which have as many places again.
@@ -63,6 +64,8 @@ pub struct Saved<T> {
     revision: Revision,
     /// `None` if the tenant has ever been moved, since it may have changed hands between our reading and our writing.
     settled_in: Option<PartitionId>,
+    /// The keys of the SQS mappings whose last polls the answer must wait for.
+    stopped_queues: Vec<String>,
     answer: T,
 }
 
@@ -150,7 +153,8 @@ impl Caller {
         let plan = |catalog: &Catalog| {
             let Plan { metered, account, answer } = self.plan(catalog, uploads, &edit)?;
             let settled_in = account.moved.is_none().then_some(account.tenant.partition);
-            Ok((metered.change, (metered.delay, settled_in, answer)))
+            let stopped = stopped_queues(self.account_in(catalog)?, &account);
+            Ok((metered.change, (metered.delay, settled_in, stopped, answer)))
         };
         let turn = self.locks.writing.lock().await;
         let mut transaction = pin!(self.control.transact(plan));
@@ -164,11 +168,11 @@ impl Caller {
         if committed.as_ref().is_err_and(|error| error.is_in_doubt) {
             self.end_doubt();
         }
-        let (revision, (delay, settled_in, answer)) = committed?;
+        let (revision, (delay, settled_in, stopped_queues, answer)) = committed?;
         if !delay.is_zero() {
             sleep(delay).await;
         }
-        Ok(Saved { revision, settled_in, answer })
+        Ok(Saved { revision, settled_in, stopped_queues, answer })
     }
 
     /// Works out a change within the tenant's quotas, and commits nothing.
@@ -203,6 +207,7 @@ impl Caller {
         self.confirm_saved(saved.settled_in, saved.revision)
             .await
             .map_err(|cause| unavailable("The change is saved, but invokes may not see it yet", &cause))?;
+        until_stopped(self, &saved.stopped_queues).await;
         Ok(saved.answer)
     }
 

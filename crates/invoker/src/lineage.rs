@@ -1,7 +1,7 @@
 //! Stops functions that invoke one another in a loop, as Lambda does.
 //!
 //! Inside a function, AWS's SDKs copy the trace header of the current invoke into every call that they make. So a
-//! count of each function's runs in that header follows a chain of invokes, through queued events too.
+//! count of each function's runs in that header follows a chain of invokes, through queued events and SQS too.
 //!
 //! Every run is counted. Only the owner knows for sure whether a function allows recursion, so it is the one that refuses.
 
@@ -25,12 +25,44 @@ pub struct Hop<'a> {
 impl Hop<'_> {
     /// The trace header for the callee, given the one that the caller sent.
     pub fn trace(&self, sent: &str) -> String {
-        let field = |name| sent.split(';').find(|field: &&str| field.starts_with(name));
-        let mut runs: Vec<_> = field("Lineage=").map_or(vec![], |field| parse(&field["Lineage=".len()..]));
-        if runs.is_empty() {
-            runs.push((hash(self.caller), 1));
+        let mut lineage = Lineage::of(sent);
+        if lineage.0.is_empty() {
+            lineage.0.push((hash(self.caller), 1));
         }
-        let callee = hash(self.callee);
+        lineage.trace(sent, self.callee, self.request_id)
+    }
+}
+
+/// How often each function has run in a chain, by a hash of its name.
+#[derive(Clone, Default)]
+pub struct Lineage(Vec<(u32, u32)>);
+
+impl Lineage {
+    pub fn of(trace: &str) -> Self {
+        let entry = |entry: &str| {
+            let (function, count) = entry.split_once(':')?;
+            Some((u32::from_str_radix(function, 16).ok()?, count.parse::<u8>().ok()?.into()))
+        };
+        let field = trace.split(';').find_map(|field| field.strip_prefix("Lineage=")).unwrap_or_default();
+        Self(field.split(',').filter_map(entry).take(MAX_FUNCTIONS).collect())
+    }
+
+    pub fn runs_of(&self, function: &str) -> u32 {
+        let function = hash(function);
+        self.0.iter().find(|(it, _)| *it == function).map_or(0, |(_, count)| *count)
+    }
+
+    pub fn runs(&self) -> u32 {
+        self.0.iter().map(|(_, count)| count).sum()
+    }
+
+    /// The header of a new trace, for a run of `function` on messages that this chain has sent.
+    pub fn next_run(&self, function: &str, request_id: RequestId) -> String {
+        self.clone().trace("", function, request_id)
+    }
+
+    fn trace(self, sent: &str, callee: &str, request_id: RequestId) -> String {
+        let (mut runs, callee) = (self.0, hash(callee));
         let lowest = (0..runs.len()).min_by_key(|&at| runs[at].1).filter(|_| runs.len() == MAX_FUNCTIONS);
         let at = runs.iter().position(|(function, _)| *function == callee).or(lowest);
         let earlier = at.map_or(0, |at| runs.remove(at).1);
@@ -38,8 +70,9 @@ impl Hop<'_> {
         let lineage: Vec<_> =
             runs.iter().map(|(function, count)| format!("{function:08x}:{count}")).collect();
 
+        let field = |name| sent.split(';').find(|field: &&str| field.starts_with(name));
         let kept = KEPT_FIELDS.map(|name| field(name).filter(|field| field.len() <= MAX_FIELD_BYTES));
-        let new_root = || format!("Root=1-{:08x}-{:024x}", wire::unix_s(), self.request_id.0.as_u128() >> 32);
+        let new_root = || format!("Root=1-{:08x}-{:024x}", wire::unix_s(), request_id.0.as_u128() >> 32);
         let root = kept[0].map_or_else(new_root, str::to_owned);
         let others: String = kept[1..].iter().flatten().map(|field| format!(";{field}")).collect();
         format!("{root}{others};Lineage={}", lineage.join(","))
@@ -61,14 +94,6 @@ pub fn without_lineage(trace: &str) -> String {
 
 pub fn has_lineage(trace: &str) -> bool {
     trace.split(';').any(|field| field.starts_with("Lineage="))
-}
-
-fn parse(lineage: &str) -> Vec<(u32, u32)> {
-    let entry = |entry: &str| {
-        let (function, count) = entry.split_once(':')?;
-        Some((u32::from_str_radix(function, 16).ok()?, count.parse::<u8>().ok()?.into()))
-    };
-    lineage.split(',').filter_map(entry).take(MAX_FUNCTIONS).collect()
 }
 
 fn hash(function: &str) -> u32 {

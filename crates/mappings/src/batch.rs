@@ -58,10 +58,10 @@ impl<T> Pending<T> {
         self.json.len() >= MAX_RECORDS_BYTES
     }
 
-    /// As many of the first records as one run may have, as a list between `before` and `after`, and how many those are.
-    pub fn event(&mut self, mapping: &Mapping, before: &str, after: &str) -> (Bytes, usize) {
+    /// As many of the first records as fit an invoke, up to `most`, as a list between `before` and `after`, and how many those are.
+    pub fn event(&mut self, most: usize, before: &str, after: &str) -> (Bytes, usize) {
         let (mut bytes, mut count) = (0, 0);
-        for (_, length) in self.records.iter().take(mapping.batch_size as usize) {
+        for (_, length) in self.records.iter().take(most) {
             if count > 0 && bytes + length > MAX_RECORDS_BYTES {
                 break;
             }
@@ -84,6 +84,22 @@ impl<T> Pending<T> {
         }
         self.account();
         ids
+    }
+
+    /// Keeps the order of records whose keys are equal.
+    pub fn sort_by_key<K: Ord>(&mut self, key: impl Fn(&T) -> K) {
+        if self.ids().is_sorted_by_key(&key) {
+            return;
+        }
+        let mut json = self.json.split();
+        let mut records =
+            Vec::from_iter(self.records.drain(..).map(|(id, length)| (id, json.split_to(length))));
+        records.sort_by_cached_key(|(id, _)| key(id));
+        for (id, json) in records {
+            self.json.extend_from_slice(&json);
+            self.records.push_back((id, json.len()));
+        }
+        self.account();
     }
 
     /// Frees all but the first records, and returns the first of those that have gone.

@@ -23,6 +23,7 @@ mod tuning;
 
 pub use access::check_access;
 pub use filter::Filters;
+pub use spec::is_polled;
 pub use supervisor::Pollers;
 
 /// All that reads a broker's bytes, for the fuzzers.

@@ -10,6 +10,7 @@ use catalog::Mirror;
 use event_source::{Delivery, Run, RunPermit, SourceKind, deliver};
 use init::EgressPolicy;
 use invoker::Invoker;
+use invoker::lineage::{Lineage, is_in_loop};
 use model::{
     AuthContext, Catalog, EventTerms, Invocation, InvokeError, MappingLane, MappingSource, Qualifier,
     RequestId, TenantId,
@@ -66,6 +67,13 @@ pub struct Poller {
 /// The right to start one run, by settings that are current.
 pub struct Admission {
     _permit: Option<RunPermit>,
+}
+
+/// A batch, as its run gets it.
+pub struct Event<'a> {
+    pub payload: Bytes,
+    /// The chain of runs that sent its messages, if the broker carries that.
+    pub lineage: Option<&'a Lineage>,
 }
 
 impl Poller {
@@ -232,7 +240,7 @@ impl Poller {
     pub async fn deliver<D: Delivery>(
         &self,
         _admission: Admission,
-        payload: Bytes,
+        Event { payload, lineage }: Event<'_>,
         may_start: &dyn Fn() -> bool,
         delivery: D,
     ) -> D::Outcome {
@@ -243,14 +251,16 @@ impl Poller {
             Some((account.home(), version.timeout()))
         });
         let Some((partition, timeout)) = terms else { return delivery.release(InvokeError::NotFound).await };
-        let invocation =
-            Invocation { request_id, qualifier: target.qualifier.clone(), payload, ..Invocation::default() };
+        let trace = lineage.map(|it| it.next_run(&target.function, request_id));
+        let pass =
+            &AuthContext { is_in_loop: trace.as_deref().is_some_and(is_in_loop), ..AuthContext::default() };
+        let qualifier = target.qualifier.clone();
+        let invocation = Invocation { request_id, qualifier, trace, payload, ..Invocation::default() };
         let is_gone = &|| {
             let catalog = self.links.mirror.catalog();
             catalog.accounts.get(&target.tenant).is_none_or(|it| !it.functions.contains_key(&target.function))
         };
-        let run =
-            Run { partition, target, pass: &AuthContext::default(), invocation, timeout, may_start, is_gone };
+        let run = Run { partition, target, pass, invocation, timeout, may_start, is_gone };
         deliver(&self.links.invoker, run, delivery).await
     }
 
@@ -265,13 +275,13 @@ impl Poller {
     }
 }
 
-/// Exponential, from one failure to the next.
+/// Exponential, from one failure to the next, with jitter.
 #[derive(Default)]
 pub struct Backoff(Duration);
 
 impl Backoff {
     pub fn next(&mut self) -> Duration {
         self.0 = (self.0 * 2).clamp(MIN_BACKOFF, MAX_BACKOFF);
-        self.0
+        self.0.mul_f64(rand::random_range(0.8..1.0))
     }
 }

@@ -1,9 +1,10 @@
 //! What a poller needs of the catalog.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use model::{Account, BrokerAccess, InvokeError, Mapping, Target};
+use model::{Account, BrokerAccess, Function, InvokeError, Mapping, Qualifier, Target};
 
 use crate::Filters;
 use crate::access::Credentials;
@@ -14,17 +15,34 @@ pub struct Spec {
     /// This and the next are shared with the spec before, unless they differ.
     pub filters: Rc<Filters>,
     pub credentials: Rc<Credentials>,
+    /// The function's. Of an alias with two versions, the longer one's.
+    pub timeout: Duration,
+    pub allows_recursion: bool,
     /// How many runs the function's limit has room for.
     pub room: u32,
     /// Whether the account's other events and mappings have the same room.
     pub shares_room: bool,
 }
 
+/// Whether the mapping has a [runnable](Spec::runnable) spec, without the work of parsing its filters.
+pub fn is_polled(account: &Account, mapping: &Mapping) -> bool {
+    mapping.is_enabled
+        && !account.tenant.is_suspended
+        && account.functions.get(&mapping.function.function).is_some_and(|it| room(account, it) > 0)
+        && Credentials::of(account, mapping).is_ok()
+}
+
+fn room(account: &Account, function: &Function) -> u32 {
+    function.reserved_concurrency.unwrap_or_else(|| event_source::shared_limit(account))
+}
+
 impl Spec {
     pub fn new(account: &Account, mapping: &Mapping, before: Option<&Self>) -> Result<Self> {
         ensure!(!account.tenant.is_suspended, InvokeError::TenantSuspended);
         let model::Destination { function: name, qualifier } = mapping.function.clone();
-        let reserved = account.functions.get(&name).context(InvokeError::NotFound)?.reserved_concurrency;
+        let function = account.functions.get(&name).context(InvokeError::NotFound)?;
+        let versions = function.share_out(qualifier.as_ref().unwrap_or(&Qualifier::LATEST), u32::MAX);
+        let timeout = versions.iter().map(|(version, _)| version.timeout()).max();
         let credentials = Credentials::of(account, mapping)?;
         Ok(Self {
             target: Target { tenant: account.tenant.id, function: name, qualifier },
@@ -37,8 +55,10 @@ impl Spec {
                 Some(before) => before.credentials.clone(),
                 None => credentials.into(),
             },
-            room: reserved.unwrap_or_else(|| event_source::shared_limit(account)),
-            shares_room: reserved.is_none(),
+            timeout: timeout.context(InvokeError::NotFound)?,
+            allows_recursion: function.allows_recursion,
+            room: room(account, function),
+            shares_room: function.reserved_concurrency.is_none(),
         })
     }
 

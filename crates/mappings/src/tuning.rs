@@ -76,6 +76,12 @@ pub const SQS_MAX_VALUES: usize = 10_000;
 pub const SQS_DEFAULT_CONCURRENCY: u32 = 1250;
 /// A queue's own visibility timeout may be too short to extend in time.
 pub const SQS_MIN_HOLD: Duration = Duration::from_secs(2);
+/// A FIFO group that becomes visible during its run loses its order.
+pub const SQS_MIN_FIFO_HOLD: Duration = Duration::from_secs(6);
+/// A running batch is hidden again only this long before it would become visible.
+pub const SQS_EXTEND_BEFORE: Duration = Duration::from_secs(3);
+/// A batch that is hidden for this much more or less than its run wants is not worth a call.
+pub const SQS_HOLD_TOLERANCE: Duration = Duration::from_millis(500);
 
 /// Once a message has nearly become visible in our hands, as on a starved machine, messages are hidden for this much longer,
 /// until that has not happened for the second of these.
@@ -91,8 +97,6 @@ pub const KAFKA_FETCH_BYTES: i32 = 2 << 20;
 pub const KAFKA_TRANSFER_BYTES: usize = 8 << 20;
 /// How long after its window a batch still takes along records that have already arrived.
 pub const KAFKA_WINDOW_OVERRUN: Duration = Duration::from_millis(500);
-/// A lane that has not fetched for this long checks that its topic has not been made anew meanwhile.
-pub const KAFKA_VERIFY_AFTER: Duration = Duration::from_secs(1);
 /// How long a broker has to answer before the next one is asked as well.
 pub const KAFKA_HEDGE_DELAY: Duration = Duration::from_millis(400);
 pub const KAFKA_MAX_THROTTLE: Duration = Duration::from_secs(300);

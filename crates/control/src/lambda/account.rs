@@ -15,7 +15,6 @@ use crate::caller::Caller;
 use crate::error::{Error, Result};
 use crate::quotas::zip_bytes;
 use crate::request::{Body, in_range};
-use crate::triggers::mappings::{polled_queues, until_stopped};
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -62,10 +61,9 @@ async fn reserve(named: Named, Body(request): Body<Reservation>) -> Reply {
             )));
         }
         named.function_in(account)?.reserved_concurrency = Some(wanted);
-        limits.after(account)?;
-        Ok(polled_queues(account, |function| wanted == 0 && function == named.name))
+        limits.after(account)
     };
-    until_stopped(&named.caller, &named.caller.edit(edit).await?).await;
+    named.caller.edit(edit).await?;
     Ok(Json(json!({ "ReservedConcurrentExecutions": wanted })))
 }
 

@@ -19,7 +19,6 @@ use crate::caller::{Caller, Operator};
 use crate::error::{Error, Result};
 use crate::lambda::ProvisioningCheck;
 use crate::request::{Body, Path, in_range, plain_name};
-use crate::triggers::mappings::{polled_queues, until_stopped};
 use crate::{Control, Routes, keys};
 
 const MAX_CONCURRENCY: u32 = 10_000_000;
@@ -129,12 +128,9 @@ async fn set_suspension(
             account.tenant.resumed_unix_ms = control.store_clock.now_at_most();
         }
         account.tenant.is_suspended = suspended;
-        Ok((summary(account), polled_queues(account, |_| suspended)))
+        Ok(Json(summary(account)))
     };
-    let caller = act_as(&control, &name).await?;
-    let (summary, queues) = caller.edit(edit).await?;
-    until_stopped(&caller, &queues).await;
-    Ok(Json(summary))
+    act_as(&control, &name).await?.edit(edit).await
 }
 
 #[derive(Deserialize)]

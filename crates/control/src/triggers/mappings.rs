@@ -342,28 +342,35 @@ async fn update(
         Ok(mapping)
     };
     let mapping = caller.edit(edit).await?;
-    let is_polling =
-        !mapping.is_enabled && !until_stopped(&caller, queue_key(&uuid, &mapping).as_slice()).await;
+    let key = queue_key(&uuid, &mapping).filter(|_| !mapping.is_enabled);
+    let is_polling = may_be_polling(&caller, key.as_slice()).await;
     let status = is_polling.then(|| TriggerStatus { is_polling, ..TriggerStatus::default() });
     Ok((StatusCode::ACCEPTED, Json(describe(&caller, &uuid, &mapping, status))))
 }
 
+/// The keys of the SQS mappings that a change stops, by whatever means: their function's deletion, for one, or their secret's.
+pub fn stopped_queues(old: &Account, new: &Account) -> Vec<String> {
+    let is_polled = |account: &Account, uuid: &str| {
+        account.resource(uuid).is_some_and(|mapping| ::mappings::is_polled(account, mapping))
+    };
+    let queues = old.resources::<Mapping>().filter_map(|(uuid, it)| Some((uuid, queue_key(uuid, it)?)));
+    queues.filter(|(uuid, _)| !is_polled(new, uuid) && is_polled(old, uuid)).map(|(_, key)| key).collect()
+}
+
 /// A queue counts a receive even of a message that is given back, so none that is sent after the call may be taken.
-/// False if no dispatcher has said in time that none will be.
-pub async fn until_stopped(caller: &Caller, keys: &[String]) -> bool {
+/// It gives up if no dispatcher says in time that none will be.
+pub async fn until_stopped(caller: &Caller, keys: &[String]) {
     let wait = async {
-        while statuses(caller, keys.to_vec()).await.is_none_or(|all| all.iter().any(|it| it.is_polling)) {
+        while may_be_polling(caller, keys).await {
             sleep(STOP_CHECK_INTERVAL).await;
         }
     };
-    timeout(STOP_TIMEOUT, wait).await.is_ok()
+    _ = timeout(STOP_TIMEOUT, wait).await;
 }
 
-/// The keys of the enabled mappings that poll queues for some functions.
-pub fn polled_queues(account: &Account, is_for: impl Fn(&str) -> bool) -> Vec<String> {
-    let polled =
-        account.resources::<Mapping>().filter(|(_, it)| it.is_enabled && is_for(&it.function.function));
-    polled.filter_map(|(uuid, mapping)| queue_key(uuid, mapping)).collect()
+async fn may_be_polling(caller: &Caller, keys: &[String]) -> bool {
+    let statuses = timeout(STOP_TIMEOUT, statuses(caller, keys.to_vec())).await.ok().flatten();
+    statuses.is_none_or(|all| all.iter().any(|it| it.is_polling))
 }
 
 fn queue_key(uuid: &str, mapping: &Mapping) -> Option<String> {
@@ -421,7 +428,6 @@ async fn delete(caller: Caller, Path(uuid): Path<String>) -> Result<(StatusCode,
         Ok(mapping)
     };
     let mapping = caller.edit(edit).await?;
-    until_stopped(&caller, queue_key(&uuid, &mapping).as_slice()).await;
     let mut answer = describe(&caller, &uuid, &mapping, None);
     answer["State"] = "Deleting".into();
     Ok((StatusCode::ACCEPTED, Json(answer)))

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use uuid::Uuid;
 
 use super::codec::Reader;
+use super::connection::NONE;
 use super::fingerprint::Fingerprint;
 use crate::dial::Address;
 
@@ -32,6 +33,11 @@ pub struct Position {
 }
 
 impl Position {
+    /// Where nothing has been read yet.
+    pub(super) fn at(offset: i64, topic_id: Option<Uuid>) -> Self {
+        Self { offset, leader_epoch: NONE, last_read: None, first_read: None, topic_id }
+    }
+
     pub(super) fn metadata(&self) -> String {
         let read = [self.last_read, self.first_read].into_iter().flatten();
         let words = read.map(|it| format!("{}:{}", it.offset, it.checksum));
@@ -43,6 +49,7 @@ impl Position {
 /// It tells a mapping's commits from those of the tenant's own tools and consumers.
 const COMMIT_MARK: &str = "lanternfish";
 
+#[derive(Clone, Copy)]
 pub struct Commit {
     pub position: Position,
     pub is_ours: bool,
@@ -165,6 +172,22 @@ pub fn fetched<'a>(answer: &mut Reader<'a>) -> Result<Fetched<'a>> {
         Ok(Fetched { end, aborted: it.list(|it| Ok((it.i64()?, it.i64()?)))?, batches: it.bytes()? })
     })?;
     partitions.pop().context("its answer has no partition")
+}
+
+/// The same, from a fetch by the topic's ID.
+pub fn fetched_by_id<'a>(answer: &mut Reader<'a>) -> Result<Fetched<'a>> {
+    answer.skip_tagged_fields()?;
+    let (throttle_ms, (), _session) = (answer.i32()?, answer.error_code()?, answer.i32()?);
+    let topics = answer.compact_length()?;
+    ensure!(topics > 0 || throttle_ms <= 0, Throttled(Duration::from_millis(throttle_ms as u64)));
+    ensure!(topics == 1, "the broker's answer is not about one topic");
+    let _id = answer.take(16)?;
+    ensure!(answer.compact_length()? == 1, "its answer is not about one partition");
+    let (_index, (), _high_watermark, end, _start) =
+        (answer.i32()?, answer.error_code()?, answer.i64()?, answer.i64()?, answer.i64()?);
+    let aborted = answer.compact_list(|it| Ok((it.i64()?, it.i64()?)))?;
+    let _preferred_replica = answer.i32()?;
+    Ok(Fetched { end, aborted, batches: answer.compact_bytes()?.unwrap_or_default() })
 }
 
 fn address(answer: &mut Reader) -> Result<Address> {

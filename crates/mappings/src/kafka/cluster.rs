@@ -112,7 +112,7 @@ impl Cluster {
         let leader = self.leader_after(index, i32::MIN);
         let Leader { address, epoch } =
             leader.with_context(|| format!("{}-{index} has no leader", self.topic))?;
-        Ok((address, Partition { topic: &self.topic, index, leader_epoch: epoch }))
+        Ok((address, Partition { topic: &self.topic, topic_id: None, index, leader_epoch: epoch }))
     }
 
     /// As [`Connection::offsets_at`], with one call to each of those partitions' leaders.

@@ -146,6 +146,13 @@ impl<'a> Reader<'a> {
         (0..count).map(|_| item(self)).collect()
     }
 
+    /// Of structures, each of which ends with its tagged fields.
+    pub fn compact_list<T>(&mut self, mut item: impl FnMut(&mut Self) -> Result<T>) -> Result<Vec<T>> {
+        let count = self.compact_length()?;
+        ensure!(count <= MAX_ITEMS.into(), "the broker's answer has too long a list");
+        (0..count).map(|_| item(self).and_then(|item| self.skip_tagged_fields().map(|()| item))).collect()
+    }
+
     /// The counterpart of [`Writer::topic`].
     pub fn topic<T>(&mut self, partition: impl FnMut(&mut Self) -> Result<T>) -> Result<Vec<T>> {
         ensure!(self.i32()? == 1, "the broker's answer is not about one topic");
@@ -185,6 +192,7 @@ impl std::fmt::Display for Refusal {
             33 => "the broker does not offer that SASL mechanism",
             35 => "the broker is older than Kafka 2.4",
             58 => "the username or password is wrong",
+            100 | 103 => "the topic has been deleted, or made anew",
             _ => "the broker refused",
         };
         write!(f, "{cause} (Kafka's error {})", self.0)

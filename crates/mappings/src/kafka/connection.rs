@@ -13,14 +13,18 @@ use super::answers::{self, Commit, Fetched, Metadata, Position};
 use super::codec::{Reader, Writer};
 use super::sasl;
 use crate::access::Credentials;
+use crate::budget::Held;
 use crate::dial::{Address, Stream, dial, within};
 use crate::poller::Poller;
 use crate::tuning::{FETCHED_BYTES, KAFKA_TRANSFER_BYTES, LONG_ANSWER_BYTES, MAX_ANSWER_BYTES};
 
 /// A name, a key and a version.
+#[derive(Clone, Copy)]
 pub struct Api(pub &'static str, pub i16, pub i16);
 
 const FETCH: Api = Api("Fetch", 1, 10);
+/// From Kafka 3.1.
+const FETCH_BY_ID: Api = Api("Fetch", 1, 13);
 const LIST_OFFSETS: Api = Api("ListOffsets", 2, 4);
 const METADATA: Api = Api("Metadata", 3, 7);
 /// From Kafka 2.8.
@@ -31,7 +35,13 @@ const OFFSET_FETCH: Api = Api("OffsetFetch", 9, 5);
 const FIND_COORDINATOR: Api = Api("FindCoordinator", 10, 1);
 const OFFSET_FOR_LEADER_EPOCH: Api = Api("OffsetForLeaderEpoch", 23, 2);
 
+pub const MADE_ANEW: &str = "the topic has been made anew";
+
 pub const NONE: i32 = -1;
+/// In the later versions of calls, the header and each structure end with tagged fields, and a length is written as one more.
+const NO_TAGS: i8 = 0;
+const EMPTY: i8 = 1;
+const ONE_ITEM: i8 = 2;
 const READ_UNCOMMITTED: i8 = 0;
 const READ_COMMITTED: i8 = 1;
 /// The timestamps that stand for a partition's ends.
@@ -44,6 +54,8 @@ pub const WRITTEN: i64 = i64::MIN;
 #[derive(Clone, Copy)]
 pub struct Partition<'a> {
     pub topic: &'a str,
+    /// If it is set, a fetch brings records only from the topic that has this ID.
+    pub topic_id: Option<Uuid>,
     pub index: i32,
     pub leader_epoch: i32,
 }
@@ -62,6 +74,40 @@ pub struct Connection {
     stream: Box<dyn Stream>,
     credentials: Rc<Credentials>,
     calls: i32,
+    /// Which of the later calls the broker has, once it has been asked.
+    features: Option<Features>,
+}
+
+#[derive(Clone, Copy)]
+struct Features {
+    has_topic_ids: bool,
+    fetches_by_id: bool,
+}
+
+/// It counts against the tenant's memory.
+struct Answer {
+    bytes: Vec<u8>,
+    _held: Held,
+}
+
+impl Answer {
+    /// After the call's number.
+    fn body(&self) -> Reader<'_> {
+        Reader(&self.bytes[size_of::<i32>()..])
+    }
+}
+
+pub struct FetchAnswer {
+    answer: Answer,
+    read: ReadFetch,
+}
+
+type ReadFetch = for<'a> fn(&mut Reader<'a>) -> Result<Fetched<'a>>;
+
+impl FetchAnswer {
+    pub fn fetched(&self) -> Result<Fetched<'_>> {
+        (self.read)(&mut self.answer.body())
+    }
 }
 
 impl Connection {
@@ -76,6 +122,7 @@ impl Connection {
             stream,
             credentials: credentials.clone(),
             calls: 0,
+            features: None,
         };
         if let Some((kind, login)) = &credentials.login {
             sasl::log_in(&mut connection, *kind, login).await?;
@@ -93,10 +140,19 @@ impl Connection {
 
     pub async fn call<T>(
         &mut self,
-        Api(name, key, version): Api,
+        api: Api,
         body: Writer,
         read: impl FnOnce(&mut Reader) -> Result<T>,
     ) -> Result<T> {
+        let answer = self.exchange(api, body).await?;
+        read(&mut answer.body()).with_context(|| self.describe(api))
+    }
+
+    fn describe(&self, Api(name, ..): Api) -> String {
+        format!("{name} at {}", self.address)
+    }
+
+    async fn exchange(&mut self, api @ Api(_, key, version): Api, body: Writer) -> Result<Answer> {
         self.calls = self.calls.wrapping_add(1);
         let request =
             Writer::default().i16(key).i16(version).i32(self.calls).text("lanternfish").raw(&body.0);
@@ -125,11 +181,23 @@ impl Connection {
                 ensure!(count > 0, "the broker closed the connection");
                 filled += count;
             }
-            let mut answer = Reader(&answer);
-            ensure!(answer.i32()? == self.calls, "its answer is not Kafka's");
-            read(&mut answer)
+            ensure!(Reader(&answer).i32()? == self.calls, "its answer is not Kafka's");
+            Ok(answer)
         };
-        exchange.await.with_context(|| format!("{name} at {}", self.address))
+        let bytes = exchange.await.with_context(|| self.describe(api))?;
+        Ok(Answer { bytes, _held: held })
+    }
+
+    async fn features(&mut self) -> Result<Features> {
+        if let Some(features) = self.features {
+            return Ok(features);
+        }
+        let versions = self.call(API_VERSIONS, Writer::default(), answers::versions).await?;
+        let has = |Api(_, key, version): Api| {
+            versions.iter().any(|&(it, lowest, highest)| it == key && (lowest..=highest).contains(&version))
+        };
+        let features = Features { has_topic_ids: has(METADATA_WITH_IDS), fetches_by_id: has(FETCH_BY_ID) };
+        Ok(*self.features.insert(features))
     }
 
     pub async fn partitions(&mut self, topic: &str) -> Result<Metadata> {
@@ -138,14 +206,12 @@ impl Connection {
 
     /// `None` if the broker has none to give.
     pub async fn topic_id(&mut self, topic: &str) -> Result<Option<Uuid>> {
-        let versions = self.call(API_VERSIONS, Writer::default(), answers::versions).await?;
-        let Api(_, key, version) = METADATA_WITH_IDS;
-        if !versions.iter().any(|&(it, lowest, highest)| it == key && (lowest..=highest).contains(&version)) {
+        if !self.features().await?.has_topic_ids {
             return Ok(None);
         }
-        let (no_tags, one_topic, no_options) = (0, 2, [0; 3]);
-        let request = Writer::default().i8(no_tags).i8(one_topic).raw(Uuid::nil().as_bytes());
-        let request = request.compact_text(topic).i8(no_tags).raw(&no_options).i8(no_tags);
+        let no_options = [0; 3];
+        let request = Writer::default().i8(NO_TAGS).i8(ONE_ITEM).raw(Uuid::nil().as_bytes());
+        let request = request.compact_text(topic).i8(NO_TAGS).raw(&no_options).i8(NO_TAGS);
         self.call(METADATA_WITH_IDS, request, answers::topic_id).await
     }
 
@@ -198,13 +264,35 @@ impl Connection {
         partition: Partition<'_>,
         offset: i64,
         (wait, max_bytes): (Duration, i32),
-        take: impl FnOnce(Fetched) -> Result<()>,
-    ) -> Result<()> {
+    ) -> Result<FetchAnswer> {
         let (min_bytes, no_session, no_forgotten_topics) = (1, 0, 0);
-        let request = Writer::default().i32(NONE).i32(wait.as_millis() as i32).i32(min_bytes).i32(max_bytes);
-        let request = request.i8(READ_COMMITTED).i32(no_session).i32(NONE);
-        let request = partition.write_to(request).i64(offset).i64(NONE.into()).i32(max_bytes);
-        let request = request.i32(no_forgotten_topics);
-        self.call(FETCH, request, |answer| take(answers::fetched(answer)?)).await
+        let begin = |request: Writer| {
+            let request = request.i32(NONE).i32(wait.as_millis() as i32).i32(min_bytes).i32(max_bytes);
+            request.i8(READ_COMMITTED).i32(no_session).i32(NONE)
+        };
+        if let Some(id) = partition.topic_id
+            && self.features().await?.fetches_by_id
+        {
+            let request = begin(Writer::default().i8(NO_TAGS)).i8(ONE_ITEM).raw(id.as_bytes()).i8(ONE_ITEM);
+            let request = request.i32(partition.index).i32(partition.leader_epoch).i64(offset);
+            let request = request.i32(NONE).i64(NONE.into()).i32(max_bytes).i8(NO_TAGS).i8(NO_TAGS);
+            // No forgotten topics, and no rack.
+            let request = request.i8(EMPTY).i8(EMPTY).i8(NO_TAGS);
+            return self.send_fetch(FETCH_BY_ID, request, answers::fetched_by_id).await;
+        }
+        let request = partition.write_to(begin(Writer::default())).i64(offset).i64(NONE.into());
+        let answer =
+            self.send_fetch(FETCH, request.i32(max_bytes).i32(no_forgotten_topics), answers::fetched).await?;
+        // An ID is never used again. So if the topic still has it after the fetch, the records are that topic's.
+        if partition.topic_id.is_some() && !answer.fetched()?.batches.is_empty() {
+            ensure!(self.topic_id(partition.topic).await? == partition.topic_id, MADE_ANEW);
+        }
+        Ok(answer)
+    }
+
+    async fn send_fetch(&mut self, api: Api, request: Writer, read: ReadFetch) -> Result<FetchAnswer> {
+        let answer = FetchAnswer { answer: self.exchange(api, request).await?, read };
+        answer.fetched().with_context(|| self.describe(api))?;
+        Ok(answer)
     }
 }

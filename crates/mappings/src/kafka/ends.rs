@@ -54,8 +54,7 @@ pub async fn start(
     }
     let found = Fingerprint::at(leader, partition, end.offset - 1).await?;
     let has_same_record = found.zip(end.checksum).map(|(found, stored)| found.checksum == stored);
-    let has_same_id =
-        leader.topic_id(&spec.name).await?.zip(end.topic_id).map(|(found, stored)| found == stored);
+    let has_same_id = partition.topic_id.zip(end.topic_id).map(|(found, stored)| found == stored);
     let from = match (has_same_id, has_same_record, spec.start) {
         (Some(false), ..) | (_, Some(false), _) => EARLIEST,
         (_, None, _) if is_before(leader, partition, end.offset).await? => EARLIEST,

@@ -9,22 +9,22 @@ use event_source::Delivery;
 use model::{Answer, InvokeError};
 use serde::Deserialize;
 use serde_json::json;
+use tokio_util::sync::CancellationToken;
 use uuid::Uuid;
 
-use super::answers::{Fetched, Position, Throttled};
+use super::answers::{Position, Throttled};
 use super::codec::Refusal;
-use super::connection::{Connection, NONE, Partition};
+use super::connection::{Connection, MADE_ANEW, NONE, Partition};
 use super::event::RecordFormat;
 use super::fingerprint::Fingerprint;
 use super::records::{self, Record};
 use super::{Topic, ends};
 use crate::Filters;
 use crate::batch::{self, Pending};
-use crate::poller::Backoff;
+use crate::poller::{Backoff, Event};
 use crate::status::Part;
 use crate::tuning::{
-    KAFKA_FETCH_BYTES, KAFKA_FETCH_WAIT, KAFKA_MAX_THROTTLE, KAFKA_VERIFY_AFTER, KAFKA_WINDOW_OVERRUN,
-    MAX_READ_TIME, MIN_BACKOFF,
+    KAFKA_FETCH_BYTES, KAFKA_FETCH_WAIT, KAFKA_MAX_THROTTLE, KAFKA_WINDOW_OVERRUN, MAX_READ_TIME, MIN_BACKOFF,
 };
 
 struct Lane {
@@ -49,19 +49,16 @@ struct Lane {
     throttled_until: Instant,
     last_read: Option<Fingerprint>,
     first_read: Option<Fingerprint>,
-    /// Of the topic that `next` is an offset in.
+    /// Of the topic that `next` is an offset in. A fetch fails once the name is another topic's.
     topic_id: Option<Uuid>,
-    /// Whether the present connection has been asked for it.
-    has_asked_id: bool,
-    /// The last fetch was so late that a new topic may have answered it.
-    was_late: bool,
-    /// When the present connection last showed that the partition is the log which that is from.
-    verified_at: Option<Instant>,
+    /// Whether the present connection has shown that the partition is the log which that is from.
+    is_verified: bool,
     /// Once it has had nothing left to run, no lost dispatcher can be running any of its records.
     has_been_idle: bool,
 }
 
-pub async fn run(topic: Rc<Topic>, partition: i32, committed: Option<Position>) {
+/// Until the poller stops, the partition is gone, or the group's offset is `reset`.
+pub async fn run(topic: Rc<Topic>, partition: i32, committed: Option<Position>, reset: CancellationToken) {
     let poller = topic.poller.clone();
     let name = format!("{}-{partition}", topic.spec.name);
     let brokers = json!(topic.spec.brokers.join(","));
@@ -84,17 +81,15 @@ pub async fn run(topic: Rc<Topic>, partition: i32, committed: Option<Position>) 
         last_read: committed.and_then(|it| it.last_read),
         first_read: committed.and_then(|it| it.first_read),
         topic_id: committed.and_then(|it| it.topic_id),
-        has_asked_id: false,
-        was_late: false,
-        verified_at: None,
+        is_verified: false,
         has_been_idle: false,
     };
     let (mut fetch_backoff, mut run_backoff) = (Backoff::default(), Backoff::default());
-    while let Some(gathered) = poller.unless_stopped(lane.gather()).await {
-        if !lane.topic.existing.borrow().contains(&partition) {
+    while let Some(gathered) = poller.unless_stopped(reset.run_until_cancelled(lane.gather())).await {
+        let Some(gathered) = gathered.filter(|_| lane.topic.existing.borrow().contains(&partition)) else {
             [Part::Read, Part::Run].into_iter().for_each(|part| poller.status.succeeded(part(partition)));
             break;
-        }
+        };
         match gathered {
             Ok(()) => fetch_backoff = Backoff::default(),
             Err(error) => poller.status.broker_failed(Part::Read(partition), &error),
@@ -109,14 +104,14 @@ pub async fn run(topic: Rc<Topic>, partition: i32, committed: Option<Position>) 
         }
         let admission = poller.unless_stopped(poller.admit()).await.flatten();
         let Some(admission) = admission.filter(|_| poller.is_running()) else { break };
-        if lane.follow_filters() {
+        if reset.is_cancelled() || lane.follow_filters() {
             continue;
         }
-        let (event, count) = lane.pending.event(&poller.spec().mapping, &before, "}}");
+        let (event, count) = lane.pending.event(poller.spec().mapping.batch_size as usize, &before, "}}");
         match poller
             .deliver(
                 admission,
-                event,
+                Event { payload: event, lineage: None },
                 &|| poller.is_running(),
                 Batch { lane: &mut lane, count, reports_items: poller.reports_items() },
             )
@@ -193,12 +188,15 @@ impl Lane {
     async fn fetch(&mut self, wait: Duration) -> Result<()> {
         let topic = self.topic.clone();
         let (mut leader, leader_epoch) = self.connect().await?;
-        let partition = Partition { topic: &topic.spec.name, index: self.partition, leader_epoch };
+        let partition = Partition {
+            topic: &topic.spec.name,
+            topic_id: self.topic_id,
+            index: self.partition,
+            leader_epoch,
+        };
         if let Err(error) = self.read(&mut leader, partition, wait).await {
             let Throttled(time) = error.downcast()?;
             self.throttled_until = Instant::now() + time.min(KAFKA_MAX_THROTTLE);
-            // Verifying again after each wait could use up all of the quota.
-            self.verified_at = self.verified_at.and(Some(self.throttled_until));
         }
         topic.poller.status.succeeded(Part::Read(self.partition));
         self.leader = Some((leader, leader_epoch));
@@ -209,15 +207,18 @@ impl Lane {
     async fn read(
         &mut self,
         leader: &mut Connection,
-        partition: Partition<'_>,
+        mut partition: Partition<'_>,
         wait: Duration,
     ) -> Result<()> {
         let topic = self.topic.clone();
+        if !self.is_verified {
+            // Before any offset or record, so that an old topic's never gets a new one's ID.
+            partition.topic_id = leader.topic_id(partition.topic).await?;
+        }
         let offset = match self.next {
             Some(next) => self.validate(leader, partition, next).await?,
             None => {
-                // Before the offset, so that an old topic's offset never gets a new one's ID.
-                self.topic_id = leader.topic_id(partition.topic).await?;
+                self.topic_id = partition.topic_id;
                 match topic.spec.end_at_creation(self.partition) {
                     Some(end) => ends::start(leader, partition, &topic.spec, end).await?,
                     None => ends::oldest(leader, partition).await?,
@@ -225,55 +226,45 @@ impl Lane {
             }
         };
         (self.next, self.leader_epoch) = (Some(offset), partition.leader_epoch);
-        if !self.is_same_log(leader, partition, offset).await? {
+        if !self.is_verified && self.is_replaced(leader, partition, offset).await? {
             return self.start_over(leader, partition, offset).await;
         }
+        self.is_verified = true;
         self.note();
-        let mut next = offset;
-        let take = |fetched: Fetched| {
-            self.end = fetched.end;
-            topic.note_end(self.partition, fetched.end);
-            // Without filters all work adds to the invoke, which bounds it. With them, the time counts from the first record, so
-            // that a batch that is slow to unpack still gets on.
-            let (has_filters, mut began) = (!topic.poller.spec().mapping.filters.is_empty(), None);
-            records::read(fetched, &mut next, |record| {
-                let is_late = has_filters && began.get_or_insert_with(Instant::now).elapsed() > MAX_READ_TIME;
-                Ok(if self.push(&record)? && !is_late {
-                    ControlFlow::Continue(())
-                } else {
-                    ControlFlow::Break(())
-                })
-            })
+        let answer = match leader.fetch(partition, offset, (wait, KAFKA_FETCH_BYTES)).await {
+            Err(error) if error.downcast_ref() == Some(&Refusal::OFFSET_OUT_OF_RANGE) => {
+                return self.start_over(leader, partition, offset).await;
+            }
+            answer => answer?,
         };
-        let fetched = leader.fetch(partition, offset, (wait, KAFKA_FETCH_BYTES), take).await;
+        let fetched = answer.fetched()?;
+        // With no ID, only the last record shows that these follow it. After an error, the next connection looks again.
+        if let Some(last) = self.last_read.filter(|_| self.topic_id.is_none() && offset > 0)
+            && !fetched.batches.is_empty()
+        {
+            ensure!(last.offset < fetched.end && last.may_be_in(leader, partition).await?, MADE_ANEW);
+        }
+        self.end = fetched.end;
+        topic.note_end(self.partition, fetched.end);
+        // Without filters all work adds to the invoke, which bounds it. With them, the time counts from the first record, so
+        // that a batch that is slow to unpack still gets on.
+        let (has_filters, mut began, mut next) =
+            (!topic.poller.spec().mapping.filters.is_empty(), None, offset);
+        let read = records::read(fetched, &mut next, |record| {
+            let is_late = has_filters && began.get_or_insert_with(Instant::now).elapsed() > MAX_READ_TIME;
+            Ok(if self.push(&record)? && !is_late {
+                ControlFlow::Continue(())
+            } else {
+                ControlFlow::Break(())
+            })
+        });
+        drop(answer);
         if next > offset && topic.poller.current_spec().await.is_some() && !self.follow_filters() {
             self.next = Some(next);
+            // What it has passed may all be aborted. The check then finds something to know the log by.
+            self.is_verified = self.topic_id.is_some() || self.last_read.is_some();
         }
-        if fetched.as_ref().is_err_and(|error| error.downcast_ref() == Some(&Refusal::OFFSET_OUT_OF_RANGE)) {
-            return self.start_over(leader, partition, offset).await;
-        }
-        let checked_at = self.verified_at.replace(Instant::now());
-        self.was_late = checked_at.is_some_and(|at| at.elapsed() > wait + KAFKA_VERIFY_AFTER);
-        fetched
-    }
-
-    /// Checks, if the lane may have missed a replacement of the log.
-    async fn is_same_log(
-        &mut self,
-        leader: &mut Connection,
-        partition: Partition<'_>,
-        next: i64,
-    ) -> Result<bool> {
-        if self.was_late && self.is_other_topic(leader.topic_id(partition.topic).await?) {
-            return Ok(false);
-        }
-        self.was_late = false;
-        self.verified_at.take_if(|at| at.elapsed() > KAFKA_VERIFY_AFTER);
-        if self.verified_at.is_none() && self.is_replaced(leader, partition, next).await? {
-            return Ok(false);
-        }
-        self.verified_at = Some(Instant::now());
-        Ok(true)
+        read
     }
 
     /// Reads the last record again. Where there is none to compare, the topic's ID decides. A copy of the topic on other brokers has the
@@ -297,16 +288,11 @@ impl Lane {
             }
             _ => false,
         };
-        if has_same_record == Some(false) || is_shorter {
+        let has_other_id = partition.topic_id.zip(self.topic_id).is_some_and(|(found, known)| found != known);
+        if is_shorter || !has_same_record.unwrap_or(next == 0 || !has_other_id) {
             return Ok(true);
         }
-        if has_same_record.is_none() || !self.has_asked_id {
-            let id = leader.topic_id(partition.topic).await?;
-            if self.is_other_topic(id) && has_same_record.is_none() && next > 0 {
-                return Ok(true);
-            }
-            (self.topic_id, self.has_asked_id) = (id.or(self.topic_id), true);
-        }
+        self.topic_id = partition.topic_id;
         self.last_read = self.last_read.or(found);
         // With no ID, a record that appears where all had expired shows a new topic.
         if self.last_read.is_none()
@@ -319,10 +305,6 @@ impl Lane {
         Ok(false)
     }
 
-    fn is_other_topic(&self, id: Option<Uuid>) -> bool {
-        id.zip(self.topic_id).is_some_and(|(found, known)| found != known)
-    }
-
     /// Always fails, so that the tenant is told.
     async fn start_over(
         &mut self,
@@ -332,8 +314,10 @@ impl Lane {
     ) -> Result<()> {
         let cause = format!("{} no longer has offset {offset} as it was", self.name);
         ensure!(self.pending.is_empty(), cause);
-        let (id, oldest) = (leader.topic_id(partition.topic).await?, ends::oldest(leader, partition).await?);
-        (self.next, self.last_read, self.first_read, self.topic_id) = (Some(oldest), None, None, id);
+        let oldest = ends::oldest(leader, partition).await?;
+        self.next = Some(oldest);
+        self.topic_id = partition.topic_id;
+        (self.last_read, self.first_read) = (None, None);
         bail!("{cause}, so it is read from {oldest}")
     }
 
@@ -348,7 +332,7 @@ impl Lane {
             },
         };
         let connection = cluster.connect(&leader.address).await.inspect_err(|_| cluster.prefer_another())?;
-        (self.verified_at, self.has_asked_id) = (None, false);
+        self.is_verified = false;
         Ok((connection, leader.epoch))
     }
 

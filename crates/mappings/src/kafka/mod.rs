@@ -11,6 +11,7 @@ pub mod ends;
 pub mod event;
 mod fingerprint;
 mod lane;
+mod progress;
 pub mod records;
 mod sasl;
 
@@ -22,11 +23,11 @@ use std::time::Instant;
 use answers::{Commit, Position};
 use anyhow::Result;
 use cluster::{Cluster, Offsets, partitions_of};
-use connection::{Connection, LATEST, NONE, WRITTEN};
+use connection::{Connection, LATEST, WRITTEN};
 use model::{KafkaTopic, StartingPosition};
+use progress::Progress;
 use tokio::time::sleep;
 
-use crate::lanes::LanePermit;
 use crate::orphans;
 use crate::poller::{Backoff, Poller};
 use crate::status::Part;
@@ -39,26 +40,12 @@ struct Topic {
     cluster: Cluster,
     /// For partitions that have no committed offset. One that is not among these starts from its stored end, or else
     /// from its oldest record.
-    starts: RefCell<Option<Offsets>>,
+    starts: RefCell<Option<BTreeMap<i32, Position>>>,
     partitions: RefCell<BTreeMap<i32, Progress>>,
     /// The partitions that it had when last asked. One that is made anew may have fewer.
     existing: RefCell<Vec<i32>>,
     /// How many runs a lost dispatcher may have left behind.
     orphans: Cell<u32>,
-}
-
-/// Offsets in one partition.
-#[derive(Default)]
-struct Progress {
-    /// Every record before this has succeeded, or was filtered out.
-    done: Option<Position>,
-    committed: Option<Position>,
-    must_recommit: bool,
-    end: i64,
-    end_seen_at: Option<Instant>,
-    has_lane: bool,
-    /// Kept until the lane's last offset has been committed, so that the next poller goes on from there.
-    permit: Option<LanePermit>,
 }
 
 pub async fn poll(poller: Rc<Poller>, spec: KafkaTopic) {
@@ -173,32 +160,24 @@ impl Topic {
         if self.is_before_start() {
             new.retain(|(index, _)| offsets.contains_key(index));
         } else if self.starts.borrow().is_none() {
-            self.starts.replace(Some(self.find_starts(all, &offsets).await?));
+            // Before the offsets, so that an old topic's offset never gets a new one's ID.
+            let topic_id = coordinator.topic_id(&self.spec.name).await?;
+            let starts = self.find_starts(all, &offsets).await?.into_iter();
+            self.starts
+                .replace(Some(starts.map(|(index, it)| (index, Position::at(it, topic_id))).collect()));
         }
         for (index, permit) in new {
-            let start = || {
-                Some(Position {
-                    offset: *self.starts.borrow().as_ref()?.get(&index)?,
-                    leader_epoch: NONE,
-                    last_read: None,
-                    first_read: None,
-                    topic_id: None,
-                })
-            };
-            let committed = offsets.get(&index).map(|it| it.position);
-            let (done, permit) = (committed.or_else(start), Some(permit));
-            let progress = Progress {
-                done,
-                committed,
-                must_recommit: true,
-                has_lane: true,
-                permit,
-                ..Progress::default()
-            };
+            let committed = offsets.get(&index).copied();
+            let start = committed
+                .map(|it| it.position)
+                .or_else(|| self.starts.borrow().as_ref()?.get(&index).copied());
+            let mut progress = Progress::new(start, committed);
+            progress.permit = Some(permit);
+            let reset = progress.reset.clone();
             self.partitions.borrow_mut().insert(index, progress);
             let topic = self.clone();
             self.poller.spawn(async move {
-                lane::run(topic.clone(), index, done).await;
+                lane::run(topic.clone(), index, start, reset).await;
                 topic.partitions.borrow_mut().entry(index).or_default().has_lane = false;
             });
         }
@@ -222,32 +201,38 @@ impl Topic {
         Ok(starts)
     }
 
+    /// Kafka takes any commit for a group that has no members, and has no conditional one. So this reads first: the tenant may
+    /// have reset the group, or the shard's next holder may be further on.
     async fn commit(&self, coordinator: &mut Connection) -> Result<()> {
-        let uncommitted = |(index, it): (&i32, &Progress)| {
-            let is_due = it.must_recommit || it.done != it.committed;
-            Some((*index, it.done.filter(|_| is_due && self.existing.borrow().contains(index))?))
-        };
-        let noted: Vec<_> = self.partitions.borrow().iter().filter_map(uncommitted).collect();
-        let mut offsets = noted.clone();
-        if !offsets.is_empty() && !self.poller.is_running() {
-            // The shard's next holder may be further on by now, or the tenant may have set the group back.
-            let indexes: Vec<_> = offsets.iter().map(|(index, _)| *index).collect();
-            let stored = coordinator.committed(&self.spec, &indexes).await?;
-            offsets.retain(|(index, ours)| {
-                stored.get(index).is_none_or(|it| it.is_ours && it.position.offset < ours.offset)
-            });
+        let due: Vec<_> = self.uncommitted().into_iter().map(|(index, _)| index).collect();
+        if !due.is_empty() {
+            for (index, stored) in coordinator.committed(&self.spec, &due).await? {
+                self.partitions.borrow_mut().entry(index).and_modify(|it| it.note_stored(stored));
+            }
         }
+        let mut offsets = self.uncommitted();
+        offsets.retain(|(index, _)| due.contains(index));
         if !offsets.is_empty() {
+            for &(index, position) in &offsets {
+                self.partitions.borrow_mut().entry(index).and_modify(|it| it.begin_commit(position));
+            }
             coordinator.commit(&self.spec, &offsets).await?;
-        }
-        for (index, offset) in noted {
-            let mut partitions = self.partitions.borrow_mut();
-            partitions.entry(index).and_modify(|it| (it.committed, it.must_recommit) = (Some(offset), false));
+            for &(index, _) in &offsets {
+                self.partitions.borrow_mut().entry(index).and_modify(Progress::finish_commit);
+            }
         }
         for progress in self.partitions.borrow_mut().values_mut() {
-            progress.permit.take_if(|_| !progress.has_lane && progress.done == progress.committed);
+            if !progress.has_lane && progress.uncommitted().is_none() {
+                progress.permit = None;
+            }
         }
         Ok(())
+    }
+
+    fn uncommitted(&self) -> Vec<(i32, Position)> {
+        let (partitions, existing) = (self.partitions.borrow(), self.existing.borrow());
+        let due = partitions.iter().filter_map(|(index, it)| Some((*index, it.uncommitted()?)));
+        due.filter(|(index, _)| existing.contains(index)).collect()
     }
 
     fn note_end(&self, partition: i32, end: i64) {
@@ -257,8 +242,6 @@ impl Topic {
     fn note(&self, partition: i32, change: impl FnOnce(&mut Progress)) {
         let mut partitions = self.partitions.borrow_mut();
         change(partitions.entry(partition).or_default());
-        let lag =
-            |it: &Progress| it.end.saturating_sub(it.done.map_or(it.end, |done| done.offset)).max(0) as u64;
-        self.poller.status.set_lag(partitions.values().map(lag).fold(0, u64::saturating_add));
+        self.poller.status.set_lag(partitions.values().map(Progress::lag).fold(0, u64::saturating_add));
     }
 }

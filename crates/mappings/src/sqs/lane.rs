@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
 use event_source::{Delivery, extending};
+use invoker::lineage::Lineage;
 use model::{Answer, InvokeError};
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -15,11 +16,11 @@ use super::client::{Client, Message, Received, Refusal, Results};
 use super::{MAX_VISIBILITY_S, Queue};
 use crate::batch::{self, MAX_RECORDS_BYTES, Pending};
 use crate::lanes::LanePermit;
-use crate::poller::Backoff;
+use crate::orphans;
+use crate::poller::{Backoff, Event};
 use crate::status::Part;
 use crate::tuning::{
     DRAIN_TIMEOUT, REFRESH_INTERVAL, SQS_LONG_POLL_S, SQS_MAX_RETRY_TIME, SQS_MIN_HOLD, SQS_MIN_RETRY_TIME,
-    SQS_SLACK, SQS_SLACK_LASTS,
 };
 
 /// SQS's limit on the messages of one call.
@@ -36,8 +37,6 @@ pub struct Lane {
     received_at: Instant,
     /// When it can be received by another.
     hidden_until: Instant,
-    /// Whether they are hidden for other than the queue's own visibility timeout.
-    is_extended: bool,
 }
 
 struct Receipt {
@@ -45,6 +44,8 @@ struct Receipt {
     handle: String,
     /// Only in a FIFO queue.
     group: Option<String>,
+    is_repeat: bool,
+    lineage: Lineage,
 }
 
 #[derive(Serialize)]
@@ -71,7 +72,6 @@ impl Lane {
                 unfiltered: Vec::new(),
                 received_at: Instant::now(),
                 hidden_until: Instant::now(),
-                is_extended: false,
             };
             queue.poller.spawn(lane.run());
         }
@@ -125,9 +125,10 @@ impl Lane {
                 left.map_or(SQS_LONG_POLL_S, |left| (left.as_secs_f64().ceil() as u64).min(SQS_LONG_POLL_S));
             // The window may have been made longer.
             if let Some(left) = left.filter(|left| self.time_hidden() < *left + SQS_MIN_HOLD / 2) {
-                self.extend(left + self.hold()).await;
+                self.extend(left + self.queue.visibility().step()).await;
             }
-            let count = self.receive(wait_s, self.hold() + window()).await?;
+            let count =
+                self.receive(wait_s, self.queue.visibility().at_receive(left.unwrap_or_else(window))).await?;
             if self.pending.is_empty() {
                 if count == 0 {
                     break;
@@ -140,16 +141,6 @@ impl Lane {
             }
         }
         Ok(())
-    }
-
-    /// For how long a message is hidden at a time. Over a slow link, much of that passes on its way here. Nothing tells
-    /// how long the next answer will take, and a FIFO batch that has become visible can't run, so it always has the slack.
-    fn hold(&self) -> Duration {
-        let on_its_way = Duration::from_secs((2 * self.queue.transfer_time.get()).as_secs());
-        let is_late = self.queue.late_at.get().is_some_and(|at| at.elapsed() < SQS_SLACK_LASTS);
-        self.queue.visibility.get().max(SQS_MIN_HOLD)
-            + on_its_way
-            + SQS_SLACK * u32::from(is_late || self.queue.name.is_fifo())
     }
 
     /// Returns how many messages came, filtered out or not.
@@ -174,10 +165,12 @@ impl Lane {
         let count = messages.len();
         ensure!(count <= wanted, "the queue sent more messages than it was asked for");
         queue.poller.status.succeeded(Part::Read(0));
+        // This process may have been paused with the answer on its way.
+        let hidden_until = self.client.answered_at.min(asked + Duration::from_secs(wait_s)) + hold;
         if self.pending.is_empty() {
-            // This process may have been paused with the answer on its way.
-            self.hidden_until = self.client.answered_at.min(asked + Duration::from_secs(wait_s)) + hold;
-            (self.received_at, self.is_extended) = (asked, hold != queue.visibility.get());
+            (self.received_at, self.hidden_until) = (asked, hidden_until);
+        } else if count > 0 {
+            self.hidden_until = self.hidden_until.min(hidden_until);
         }
         if count > 0 {
             queue.note_transfer(self.client.answered_at.elapsed());
@@ -204,7 +197,12 @@ impl Lane {
             let record = Record { message: &message, event_source: "aws:sqs", event_source_arn, aws_region };
             let json = serde_json::to_string(&record)?;
             let group = message.attributes.get("MessageGroupId").filter(|_| queue.name.is_fifo()).cloned();
-            let receipt = Receipt { id: message.message_id, handle: message.receipt_handle, group };
+            let is_repeat =
+                message.attributes.get("ApproximateReceiveCount").is_none_or(|count| count != "1");
+            let lineage =
+                message.attributes.get("AWSTraceHeader").map(|it| Lineage::of(it)).unwrap_or_default();
+            let receipt =
+                Receipt { id: message.message_id, handle: message.receipt_handle, group, is_repeat, lineage };
             match spec.filters.pass_message(&json, &message.body) {
                 false => unwanted.push(receipt.handle),
                 true if json.len() >= MAX_RECORDS_BYTES => too_large = Some(receipt.id),
@@ -222,26 +220,38 @@ impl Lane {
     /// lane whose poller has stopped still runs what it holds.
     async fn run_pending(&mut self) {
         let (poller, mut backoff, mut failing_since) = (self.queue.poller.clone(), Backoff::default(), None);
+        if self.queue.name.is_fifo() && self.pending.ids().any(|it| it.is_repeat) {
+            // A lost dispatcher's run may still have these messages.
+            let cause = "a FIFO group waits for the runs from before a dispatcher was lost";
+            if !self.keep_hidden(poller.status.waiting(cause, orphans::outwait(&poller))).await {
+                return self.give_back_all().await;
+            }
+        }
         while !self.pending.is_empty() {
             let Some(admission) = self.keep_hidden(poller.admit()).await else { break };
             // Another may have received them too. In a standard queue that costs a repeat, where letting go may cost their only run.
             if self.time_hidden().is_zero() && (self.queue.name.is_fifo() || !poller.is_running()) {
                 break;
             }
-            let (event, count) = self.pending.event(&poller.spec().mapping, r#"{"Records":"#, "}");
+            self.hide_for_run().await;
+            let (most, lineage) = self.next_batch();
+            let (payload, count) = self.pending.event(most, r#"{"Records":"#, "}");
             let (is_fifo, hidden_until) = (self.queue.name.is_fifo(), self.hidden_until);
             let may_start = || !is_fifo || Instant::now() < hidden_until;
             if let Err(error) = poller
                 .deliver(
                     admission,
-                    event,
+                    Event { payload, lineage: Some(&lineage) },
                     &may_start,
                     Batch { lane: self, count, reports_items: poller.reports_items() },
                 )
                 .await
             {
                 poller.status.not_run(0, error);
-                let is_throttled = matches!(error, InvokeError::FunctionAtLimit | InvokeError::TenantAtLimit);
+                let is_throttled = matches!(
+                    error,
+                    InvokeError::FunctionAtLimit | InvokeError::TenantAtLimit | InvokeError::OutOfCapacity
+                );
                 if !is_throttled
                     && !poller.is_running()
                     && failing_since.get_or_insert_with(Instant::now).elapsed() >= DRAIN_TIMEOUT
@@ -251,12 +261,48 @@ impl Lane {
                 self.keep_hidden(sleep(backoff.next())).await;
             }
         }
+        self.give_back_all().await;
+    }
+
+    /// How many of the first messages may run together, and the lineage that their run carries on.
+    ///
+    /// A run has one count of its function's runs. With a batch's highest, sound chains would inherit from one another until they
+    /// were stopped, and with its lowest a loop would hide among new messages. So only those with the same count run together.
+    fn next_batch(&mut self) -> (usize, Lineage) {
+        let spec = self.queue.poller.spec();
+        let runs = |it: &Receipt| (!spec.allows_recursion).then(|| it.lineage.runs_of(&spec.target.function));
+        if !self.queue.name.is_fifo() {
+            self.pending.sort_by_key(runs);
+        }
+        let first = self.pending.ids().next().map(runs);
+        let alike = self.pending.ids().take(spec.mapping.batch_size as usize);
+        let alike: Vec<_> = alike.take_while(|it| Some(runs(it)) == first).map(|it| &it.lineage).collect();
+        (alike.len(), alike.into_iter().min_by_key(|it| it.runs()).cloned().unwrap_or_default())
+    }
+
+    /// The last change before the handler has the receipts.
+    async fn hide_for_run(&mut self) {
+        let left = self.time_hidden();
+        let Some(time) = self.queue.visibility().before_run(left).filter(|_| !left.is_zero()) else { return };
+        if time > left {
+            return self.extend(time).await;
+        }
+        // This only brings failures back sooner, and the key may not allow it. So it is neither tried again nor reported.
+        self.hidden_until = Instant::now() + time;
+        for some in handles(self.pending.ids()).chunks(AT_ONCE) {
+            if self.call(some, Change::Hide(time)).await.is_err() {
+                break;
+            }
+        }
+    }
+
+    async fn give_back_all(&mut self) {
         let left = self.pending.take(self.pending.len());
         self.give_back(handles(&left)).await;
     }
 
     async fn keep_hidden<T>(&mut self, wait: impl Future<Output = T>) -> T {
-        let time = self.hold();
+        let time = self.queue.visibility().step();
         extending(&mut Batch { lane: self, count: 0, reports_items: false }, time, wait).await
     }
 
@@ -264,21 +310,10 @@ impl Lane {
         self.hidden_until.saturating_duration_since(Instant::now())
     }
 
-    fn extend_after(&self) -> Duration {
-        // What has become visible may be another's by now.
-        if self.time_hidden().is_zero() {
-            Duration::MAX
-        } else {
-            (self.time_hidden() / 2).max(SQS_MIN_HOLD / 10)
-        }
-    }
-
     async fn extend(&mut self, time: Duration) {
         self.note_if_late();
-        let time = time.max(self.hold());
         let (until, handles) =
             (Instant::now() + time, [handles(self.pending.ids()), self.unfiltered.clone()].concat());
-        self.is_extended = true;
         if self.change(handles, Change::Hide(time)).await {
             self.note_if_late();
             self.hidden_until = until;
@@ -375,7 +410,7 @@ fn handles<'a>(receipts: impl IntoIterator<Item = &'a Receipt>) -> Vec<String> {
     receipts.into_iter().map(|receipt| receipt.handle.clone()).collect()
 }
 
-/// The first of a lane's messages, while they run.
+/// The first of a lane's messages, while they run. With a `count` of 0, all of them wait.
 struct Batch<'a> {
     lane: &'a mut Lane,
     count: usize,
@@ -386,22 +421,46 @@ impl Delivery for Batch<'_> {
     type Outcome = Result<(), InvokeError>;
 
     fn extend_after(&self) -> Duration {
-        self.lane.extend_after()
+        let left = self.lane.time_hidden();
+        let after = match self.count {
+            // What has become visible may be another's by now.
+            _ if left.is_zero() => Duration::MAX,
+            0 => left / 2,
+            _ => self.lane.queue.visibility().extend_run_after(left),
+        };
+        after.max(SQS_MIN_HOLD / 10)
     }
 
-    async fn extend(&mut self, time: Duration) {
-        self.lane.extend(time).await;
+    /// Not for all the time that a run may take, since a message that fails stays hidden for as long.
+    async fn extend(&mut self, _: Duration) {
+        self.lane.extend(self.lane.queue.visibility().step()).await;
     }
 
-    /// What failed comes back after the visibility timeout, and the queue's own redrive policy dead-letters it.
     async fn settle(self, answer: Answer) -> Self::Outcome {
-        let (poller, lane) = (self.lane.queue.poller.clone(), self.lane);
-        let ran = lane.pending.take(self.count);
-        let places: HashMap<_, _> =
-            ran.iter().enumerate().map(|(place, it)| (it.id.as_str(), place)).collect();
-        let reports_items = self.reports_items || poller.reports_items();
+        let ran = self.lane.pending.ids().take(self.count);
+        let places: HashMap<_, _> = ran.enumerate().map(|(place, it)| (it.id.as_str(), place)).collect();
+        let reports_items = self.reports_items || self.lane.queue.poller.reports_items();
         let failures =
             batch::failures(&answer.outcome, reports_items, |id: String| places.get(&*id).copied());
+        self.finish(failures).await;
+        Ok(())
+    }
+
+    /// As on Lambda, messages that are stopped as a loop fail, and so reach the queue's dead letters.
+    async fn release(self, error: InvokeError) -> Self::Outcome {
+        if error != InvokeError::RecursiveLoop {
+            return Err(error);
+        }
+        self.finish(Err(error.to_string())).await;
+        Ok(())
+    }
+}
+
+impl Batch<'_> {
+    /// What failed is left alone. It comes back when its time is up, and the queue's own redrive policy dead-letters it.
+    async fn finish(self, failures: Result<Vec<usize>, String>) {
+        let (poller, lane) = (self.lane.queue.poller.clone(), self.lane);
+        let ran = lane.pending.take(self.count);
         let failed_ids: Option<HashSet<_>> =
             failures.as_ref().ok().map(|places| places.iter().map(|place| ran[*place].id.clone()).collect());
 
@@ -413,26 +472,18 @@ impl Delivery for Batch<'_> {
             failed_groups.extend(receipt.group.clone().filter(|_| has_failed));
             has_failed
         };
-        let (mut failed, succeeded): (Vec<_>, Vec<_>) = ran.into_iter().partition(has_failed);
+        let (failed, succeeded): (Vec<_>, Vec<_>) = ran.into_iter().partition(has_failed);
         let error = failures.as_ref().err().map_or(batch::SOME_FAILED, String::as_str);
         poller.status.ran(0, succeeded.len(), failed.len(), error);
         // A group that fails is held up, however the others do, unless the queue dead-letters its message.
         let part = |group: &String| Part::FifoGroup(crc32c::crc32c(group.as_bytes()) as u8);
         succeeded.iter().flat_map(|it| &it.group).for_each(|group| poller.status.succeeded(part(group)));
-        let until_retried = lane.hold() + lane.received_at.elapsed() + REFRESH_INTERVAL;
+        let until_retried = lane.time_hidden() + lane.received_at.elapsed() + REFRESH_INTERVAL;
         failed_groups.iter().for_each(|group| poller.status.failed(part(group), error, Some(until_retried)));
         if !failed_groups.is_empty() {
-            failed.extend(lane.pending.take(lane.pending.len()));
+            lane.pending.take(lane.pending.len());
         }
         lane.change(handles(&succeeded), Change::Delete).await;
         lane.note_if_late();
-        if lane.is_extended && Instant::now() < lane.hidden_until {
-            lane.change(handles(&failed), Change::Hide(lane.queue.visibility.get())).await;
-        }
-        Ok(())
-    }
-
-    async fn release(self, error: InvokeError) -> Self::Outcome {
-        Err(error)
     }
 }

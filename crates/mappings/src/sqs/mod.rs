@@ -4,6 +4,7 @@
 
 pub mod client;
 mod lane;
+mod visibility;
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -17,13 +18,14 @@ use lane::Lane;
 use model::SqsQueue;
 use serde::Deserialize;
 use serde_json::json;
+use visibility::Visibility;
 
 use crate::orphans;
 use crate::poller::{Backoff, Poller};
 use crate::status::Part;
 use crate::tuning::{
-    REFRESH_INTERVAL, REVIEW_INTERVAL, SQS_DEFAULT_CONCURRENCY, SQS_RECEIVERS, SQS_SLOW_TRANSFER,
-    TAKEOVER_TIME,
+    REFRESH_INTERVAL, REVIEW_INTERVAL, SQS_DEFAULT_CONCURRENCY, SQS_RECEIVERS, SQS_SLACK_LASTS,
+    SQS_SLOW_TRANSFER, TAKEOVER_TIME,
 };
 
 /// SQS's own limit.
@@ -35,7 +37,7 @@ struct Queue {
     name: SqsQueue,
     arn: String,
     url: String,
-    visibility: Cell<Duration>,
+    visibility_timeout: Cell<Duration>,
     orphans: Rc<Cell<u32>>,
     /// The lanes that are gathering a batch.
     receivers: Cell<u32>,
@@ -92,7 +94,7 @@ async fn open_and_watch(poller: &Rc<Poller>, name: &SqsQueue, orphans: &Rc<Cell<
         name: name.clone(),
         arn: name.arn(),
         url,
-        visibility: Cell::default(),
+        visibility_timeout: Cell::default(),
         orphans: orphans.clone(),
         receivers: Cell::new(0),
         wanted_receivers: Cell::new(1),
@@ -135,6 +137,16 @@ impl Queue {
             .min(spec.room)
     }
 
+    fn visibility(&self) -> Visibility {
+        Visibility {
+            of_queue: self.visibility_timeout.get(),
+            function_timeout: self.poller.spec().timeout,
+            is_fifo: self.name.is_fifo(),
+            is_late: self.late_at.get().is_some_and(|at| at.elapsed() < SQS_SLACK_LASTS),
+            transfer_time: self.transfer_time.get(),
+        }
+    }
+
     /// Additive increase and multiplicative decrease, as in TCP.
     fn note_transfer(&self, time: Duration) {
         self.transfer_time.set(time);
@@ -152,7 +164,7 @@ impl Queue {
                 .and_then(|it| it.parse::<u64>().ok())
                 .with_context(|| format!("the queue has no {name}"))
         });
-        self.visibility.set(Duration::from_secs(visibility_s?.min(MAX_VISIBILITY_S)));
+        self.visibility_timeout.set(Duration::from_secs(visibility_s?.min(MAX_VISIBILITY_S)));
         self.poller.status.set_lag(waiting?);
         self.poller.status.succeeded(Part::Broker);
         Ok(())
