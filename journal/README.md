@@ -164,7 +164,6 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [deploy_puts_java_without_its_jar_live](bugs/deploy_puts_java_without_its_jar_live.md): A Java handler that can't be loaded went live
 - [deploy_refuses_stamped_source](bugs/deploy_refuses_stamped_source.md): A generated TypeScript source that holds the time was always refused
 - [devices_are_shared_without_root](bugs/devices_are_shared_without_root.md): Without root, a lock on a device reaches other tenants
-- [disabled_mapping_polls_on](bugs/disabled_mapping_polls_on.md): A mapping polled for a moment after it was disabled
 - [disguised_pinned_pages_pass_the_limit](bugs/disguised_pinned_pages_pass_the_limit.md): Pinned TCP pages that look like traffic pass a function's limit
 - [fetched_seed_repeats_in_clones](bugs/fetched_seed_repeats_in_clones.md): A seed that can't be told from a setting repeats in clones
 - [frozen_machine_exceeds_limit](bugs/frozen_machine_exceeds_limit.md): A machine that is frozen with its clock can take a function over its limit
@@ -200,7 +199,6 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [refusals_take_no_turns](bugs/refusals_take_no_turns.md): Refusing one tenant on thousands of connections can fail others
 - [restarted_worker_waits_for_etcd](bugs/restarted_worker_waits_for_etcd.md): A worker that restarts while etcd is down is not admitted
 - [run_begins_after_its_caller_was_answered](bugs/run_begins_after_its_caller_was_answered.md): A run began seconds after its caller was answered
-- [running_mapping_skips_start_of_recreated_topic](bugs/running_mapping_skips_start_of_recreated_topic.md): An enabled mapping skipped the start of a topic that was made anew
 - [script_sets_cookies_for_other_urls](bugs/script_sets_cookies_for_other_urls.md): A script on one tenant's URL can set cookies for another's
 - [several_hogs_leave_little_disk](bugs/several_hogs_leave_little_disk.md): Several tenants' long runs can leave a neighbour less than its share of the disk for code
 - [shared_connection_shares_its_queue](bugs/shared_connection_shares_its_queue.md): Tenants on one HTTP/2 connection share its queue
@@ -343,6 +341,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [destination_right_is_checked_only_when_set](bugs/destination_right_is_checked_only_when_set.md): The right to a destination was checked only when it was set
 - [destinations_record_omits_large_payloads](bugs/destinations_record_omits_large_payloads.md): A destination's record left out a payload of over 1 MiB
 - [device_locks_shared_between_sandboxes](bugs/device_locks_shared_between_sandboxes.md): Write locks on devices were shared between sandboxes
+- [disabled_mapping_polls_on](bugs/disabled_mapping_polls_on.md): A mapping polled for a moment after it was disabled
 - [disabled_mapping_undoes_offset_reset](bugs/disabled_mapping_undoes_offset_reset.md): A stopped mapping's last run undid a reset, or overlapped its successor
 - [dotted_filter_deletes_every_message](bugs/dotted_filter_deletes_every_message.md): A filter with a dotted name deleted every message
 - [down_kills_runs_and_stops_nothing](bugs/down_kills_runs_and_stops_nothing.md): `down` killed runs, stopped nothing, and exited 0
@@ -357,6 +356,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [empty_files_use_up_inodes](bugs/empty_files_use_up_inodes.md): Empty files used up the inodes of a worker's disk
 - [empty_partition_never_gets_owner](bugs/empty_partition_never_gets_owner.md): An emptied partition never got an owner again
 - [empty_store_hides_logs](bugs/empty_store_hides_logs.md): A store with a new disk hid lines from a read
+- [enabled_mapping_undoes_offset_reset](bugs/enabled_mapping_undoes_offset_reset.md): An enabled mapping silently undid a reset of its offsets
 - [etcd_scrub_reads_the_cache](bugs/etcd_scrub_reads_the_cache.md): etcd's scrub did not see decay on the disk, or a deleted database
 - [event_checks_take_no_turns](bugs/event_checks_take_no_turns.md): A flood of events could queue without bound at an owner
 - [event_outlives_its_maximum_age](bugs/event_outlives_its_maximum_age.md): After a change of dispatcher or a suspension, an event ran past its maximum age
@@ -408,6 +408,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [hand_over_fails_invokes_while_worker_is_down](bugs/hand_over_fails_invokes_while_worker_is_down.md): `partition hand-over` failed invokes while a worker was down
 - [hand_over_ignores_silent_host](bugs/hand_over_ignores_silent_host.md): `partition hand-over` moved a partition while a host was dead
 - [hand_over_names_wrong_node_after_removal](bugs/hand_over_names_wrong_node_after_removal.md): `hand-over` named the wrong node after one had left the file
+- [handlers_backoff_is_overwritten](bugs/handlers_backoff_is_overwritten.md): A mapping overwrote its handler's own back-off
 - [held_invoke_lost_when_owner_returns](bugs/held_invoke_lost_when_owner_returns.md): A waiting invoke was lost when its partition left and came back
 - [hiccup_uses_up_second_run](bugs/hiccup_uses_up_second_run.md): A pause of the worker used up an invoke's second run
 - [hidden_dead_records_stop_the_queue](bugs/hidden_dead_records_stop_the_queue.md): Dead records that could not be listed or purged stopped a queue
@@ -482,6 +483,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [long_log_line_loses_characters](bugs/long_log_line_loses_characters.md): A long log line lost characters
 - [long_loop_is_never_stopped](bugs/long_loop_is_never_stopped.md): A loop through more than 24 functions was never stopped
 - [long_secret_name_freezes_frontend](bugs/long_secret_name_freezes_frontend.md): A function's read of a secret froze a front-end's thread
+- [loop_through_queue_is_never_stopped](bugs/loop_through_queue_is_never_stopped.md): A loop through an SQS queue was never stopped
 - [lost_control_hangs_changes](bugs/lost_control_hangs_changes.md): One lost control machine hung changes for 45 s
 - [lost_dispatcher_doubles_maximum_concurrency](bugs/lost_dispatcher_doubles_maximum_concurrency.md): A lost dispatcher's runs did not count against `MaximumConcurrency`
 - [lost_frontend_times_out_healthy_functions](bugs/lost_frontend_times_out_healthy_functions.md): One lost or paused front-end timed out functions that the others served
@@ -629,6 +631,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [rolling_restart_spreads_etcd_damage](bugs/rolling_restart_spreads_etcd_damage.md): Restarting etcd's members in turn spread the leader's damage to all three
 - [rot_under_the_cache_is_never_mended](bugs/rot_under_the_cache_is_never_mended.md): Damage beneath the page cache was found for ever and never mended
 - [running_code_outgrows_the_disk](bugs/running_code_outgrows_the_disk.md): Code that long runs kept outgrew a disk of twice the cache
+- [running_mapping_skips_start_of_recreated_topic](bugs/running_mapping_skips_start_of_recreated_topic.md): An enabled mapping skipped the start of a topic that was made anew
 - [running_store_drops_events_unnoticed](bugs/running_store_drops_events_unnoticed.md): A running store dropped events, and nobody noticed
 - [rust_deploy_ships_another_projects_program](bugs/rust_deploy_ships_another_projects_program.md): A Rust deploy put another project's program live
 - [rust_deploy_ships_stale_build](bugs/rust_deploy_ships_stale_build.md): A Rust deploy shipped the build before it
@@ -643,6 +646,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [second_restore_drops_usage](bugs/second_restore_drops_usage.md): A restore reported success without the backup's history
 - [second_restore_leaves_logs_out](bugs/second_restore_leaves_logs_out.md): A restore left a backup's lines out of a bucket that had logs of its own
 - [secret_key_is_all_zeroes](bugs/secret_key_is_all_zeroes.md): Python clones got zeroes in place of random values
+- [secrets_by_name_are_refused](bugs/secrets_by_name_are_refused.md): `BatchGetSecretValue` refused filters
 - [setting_frees_limited_keys_code](bugs/setting_frees_limited_keys_code.md): A change of settings freed a limited key's code
 - [shared_folder_adopts_strangers_key](bugs/shared_folder_adopts_strangers_key.md): A key that a stranger planted became the operator's
 - [short_segment_stops_a_shards_logs](bugs/short_segment_stops_a_shards_logs.md): One short object stopped a shard's logs, and nothing named it
@@ -707,6 +711,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [throttling_bucket_loses_log_lines](bugs/throttling_bucket_loses_log_lines.md): Log lines were confirmed and never stored
 - [ticks_use_up_the_rate_of_events](bugs/ticks_use_up_the_rate_of_events.md): A tenant's ticks used up the rate of its events
 - [timeout_test_assumed_no_stall](bugs/timeout_test_assumed_no_stall.md): A test of timeouts assumed that its thread never stalls
+- [token_servers_error_fails_pull](bugs/token_servers_error_fails_pull.md): One error from a token server failed a pull, and a late challenge was ignored
 - [topic_takes_all_concurrency](bugs/topic_takes_all_concurrency.md): A topic took all of an account's concurrency
 - [trial_misses_custom_log_group](bugs/trial_misses_custom_log_group.md): `deploy` missed a failed init in a log group of the function's own
 - [trial_tenant_deletes_code_before_restore](bugs/trial_tenant_deletes_code_before_restore.md): One trial tenant had all the old tenants' code deleted
@@ -716,6 +721,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [trust_peer_guide_fails_with_five](bugs/trust_peer_guide_fails_with_five.md): The guide's `trust-peer` did not bring five members back
 - [trust_peer_leaves_nodes_on_lost_history](bugs/trust_peer_leaves_nodes_on_lost_history.md): After etcd was set back, nodes answered from changes that were gone
 - [trust_peer_refuses_deadly_disk](bugs/trust_peer_refuses_deadly_disk.md): `trust-peer` refused a disk that etcd dies of, and advised `trust-disk`
+- [trusted_self_signed_server_is_refused](bugs/trusted_self_signed_server_is_refused.md): A trusted self-signed certificate was refused, and `doctor` did not say why
 - [two_functions_provisioned_sandboxes_share_one_allowance](bugs/two_functions_provisioned_sandboxes_share_one_allowance.md): Two functions' provisioned sandboxes were `READY`, but could not be used together
 - [two_sales_refuse_buyers](bugs/two_sales_refuse_buyers.md): Two sales at once ran out of open files, and then refused buyers
 - [two_tenants_book_the_same_seats](bugs/two_tenants_book_the_same_seats.md): Booked seats went to another tenant
