@@ -36,6 +36,8 @@ pub struct CpuReading {
     pub idle: f64,
     /// By any program.
     pub in_use: f64,
+    /// See [`Slowdown`](crate::Slowdown).
+    pub wait_per_second: f64,
     /// While much is idle, tenants are not sampled, and none is listed.
     pub tenants: Vec<TenantCpu>,
 }
@@ -98,7 +100,8 @@ impl CpuController {
             quota: it.quota.map(|quota| quota.in_force),
         };
         let tenants = self.tenants.iter().map(of).collect();
-        CpuReading { cores: self.cores, idle: self.idle, in_use: (self.cores - self.idle).max(0.0), tenants }
+        let in_use = (self.cores - self.idle).max(0.0);
+        CpuReading { cores: self.cores, idle: self.idle, in_use, wait_per_second: 0.0, tenants }
     }
 
     /// Returns the quotas that change. `None` lifts one.

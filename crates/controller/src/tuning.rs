@@ -37,6 +37,10 @@ pub(crate) const QUOTA_HOLD_TIME: Duration = Duration::from_secs(1);
 pub(crate) const MIN_QUOTA_CHANGE: f64 = 0.1;
 /// While this part of the cores is idle and there is no quota, tenants' CPU is not sampled.
 pub(crate) const QUIET_ABOVE_IDLE: f64 = 0.5;
+/// The time constant of the figures by which owners avoid a slow machine.
+pub(crate) const SLOWDOWN_TIME: Duration = Duration::from_millis(300);
+/// The kernel counts stolen time in ticks, so on a machine that is less busy than this one tick would mean too much.
+pub(crate) const MIN_CORES_FOR_STEAL: f64 = 0.5;
 
 // These five are parts of a worker's memory.
 /// Granted to nobody. It is for the worker itself, and for what no cgroup is charged for.

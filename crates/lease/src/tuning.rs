@@ -26,7 +26,9 @@ pub const MAX_EXPECTED_START_TIME: Duration = ms(50);
 pub const EVICTION_COST: Duration = ms(250);
 /// A worker whose scheduling delay exceeds twice the median by this much is chosen last for warm invokes.
 pub const SLOW_WORKER_MARGIN: Duration = ms(5);
-/// So is one for new starts for this long after a start failed by its own fault, unless another succeeds.
+/// That delay includes how long this much work waits for the worker's cores. So one that loses a fifth of its CPU is slow.
+pub const TYPICAL_CPU_TIME: Duration = ms(20);
+/// A worker is chosen last for new starts for this long after a start failed by its own fault, unless another succeeds.
 pub const FAILING_FOR: Duration = ms(10_000);
 /// A host's report of a queue for cores holds for this long, which is a little over two heartbeats.
 pub const CORE_QUEUE_LIFE: Duration = ms(60);

@@ -121,7 +121,7 @@ impl TemplateFailure {
 pub struct Capacity {
     /// How long a new start would wait for a permit.
     pub start_wait: Duration,
-    /// How late the worker's event loop has lately been, which shows a machine that is short of CPU.
+    /// How late the worker's event loop and its sandboxes have lately been, which shows a machine that is short of CPU.
     pub delay: Duration,
     pub used_memory_percent: u8,
     /// More processes would evict something that has been used in the last minute, or a standby template.

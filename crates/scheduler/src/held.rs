@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use controller::CpuReading;
 use lease::Time;
+use lease::tuning::TYPICAL_CPU_TIME;
 use model::VersionId;
 use protocol::{HostEvent, MAX_CORE_QUEUES, Refusal};
 
@@ -15,6 +16,7 @@ impl Scheduler {
     pub fn set_cpu(&mut self, reading: &CpuReading) {
         self.ledger.set_cpu_quotas(reading.tenants.iter().filter_map(|it| Some((it.tenant, it.quota?))));
         self.admission.set_reading(reading);
+        self.core_delay = TYPICAL_CPU_TIME.mul_f64(reading.wait_per_second);
     }
 
     /// What a new sandbox's start has used. To be called just before [`started`](Self::started).

@@ -53,6 +53,8 @@ pub struct Scheduler {
     ledger: Ledger,
     starts: Starts,
     admission: Admission,
+    /// How long a typical piece of work waits for this machine's cores.
+    core_delay: Duration,
     memory: Memory,
     /// The languages for which a template that has not imported the handler is worth building.
     cloned_languages: Vec<Language>,
@@ -138,6 +140,7 @@ impl Scheduler {
             ledger: Ledger::new(config.start_permits),
             starts: Starts::default(),
             admission: Admission::default(),
+            core_delay: Duration::ZERO,
             memory: Memory::default(),
             cloned_languages: config.cloned_languages,
         }
@@ -310,7 +313,7 @@ impl Scheduler {
         self.begin_starts(now, out);
         self.expire_waiters(now, out);
         let (start_wait, is_failing) = (self.start_wait(), self.is_failing(now));
-        let is_short_of_disk = self.starts.is_short_of_disk;
+        let (delay, is_short_of_disk) = (delay + self.core_delay, self.starts.is_short_of_disk);
         let capacity = Capacity { start_wait, delay, is_failing, is_short_of_disk, ..self.memory.capacity };
         self.hosts.tick(capacity, now, out);
     }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use controller::tuning::{QUOTA_PERIOD, ROUND};
-use controller::{CpuController, CpuReading, CpuSample};
+use controller::{CpuController, CpuReading, CpuSample, Slowdown};
 use model::TenantId;
 use rustix::thread::{CpuSet, sched_getaffinity};
 
@@ -21,7 +21,18 @@ pub(super) struct CpuSharing {
     /// How many of them a container's quota lets it use at once.
     usable: f64,
     last_round: Instant,
-    idle_time: Duration,
+    times: CoreTimes,
+    slowdown: Slowdown,
+}
+
+/// From `/proc/stat`.
+#[derive(Clone, Copy, Default)]
+struct CoreTimes {
+    /// Since boot, of the worker's cores. It includes `iowait`.
+    idle: Duration,
+    stolen: Duration,
+    /// Just now, and over the whole machine.
+    runnable_per_core: f64,
 }
 
 /// When it was taken, and the tenant's CPU time then. It is `None` unless that was in the last round.
@@ -36,7 +47,8 @@ impl CpuSharing {
             allowed,
             usable: std::thread::available_parallelism()?.get() as f64,
             last_round: Instant::now(),
-            idle_time: idle_time_of(&allowed)?,
+            times: CoreTimes::read(&allowed)?,
+            slowdown: Slowdown::default(),
         })
     }
 
@@ -58,14 +70,19 @@ impl CpuSharing {
         CpuReading {
             cores: reading.cores.min(self.usable / self.workers_on_machine),
             idle: (reading.idle * self.workers_on_machine).min(self.usable - used).max(0.0),
+            wait_per_second: self.slowdown.wait_per_second(),
             ..reading
         }
     }
 
     fn run(&mut self, elapsed: Duration, tenants: &mut Tenants) -> anyhow::Result<()> {
-        let idle_time = idle_time_of(&self.allowed)?;
-        let idle = idle_time.saturating_sub(std::mem::replace(&mut self.idle_time, idle_time));
-        let idle = idle.div_duration_f64(elapsed) / self.workers_on_machine;
+        let times = CoreTimes::read(&self.allowed)?;
+        let before = std::mem::replace(&mut self.times, times);
+        let idle = times.idle.saturating_sub(before.idle).div_duration_f64(elapsed);
+        let stolen = times.stolen.saturating_sub(before.stolen).div_duration_f64(elapsed);
+        let busy = f64::from(self.allowed.count()) - idle - stolen;
+        self.slowdown.observe(elapsed, busy, stolen, times.runnable_per_core);
+        let idle = idle / self.workers_on_machine;
 
         let (is_busy, mut samples) = (self.controller.needs_samples(idle), Vec::new());
         for (&id, tenant) in tenants.iter_mut() {
@@ -95,16 +112,38 @@ fn sample(id: TenantId, tenant: &mut Tenant, last: LastSample) -> Option<CpuSamp
     })
 }
 
-/// The total time for which these cores have been idle since boot, including `iowait`.
-fn idle_time_of(cores: &CpuSet) -> io::Result<Duration> {
-    const TICK_MS: u64 = 10;
-    let idle_ticks = |line: &str| {
-        let (core, times) = line.strip_prefix("cpu")?.split_once(' ')?;
-        let ticks = times.split(' ').skip(3).take(2).flat_map(str::parse::<u64>);
-        core.parse()
-            .is_ok_and(|core| core < CpuSet::MAX_CPU && cores.is_set(core))
-            .then(|| ticks.sum::<u64>())
-    };
-    let ticks: u64 = fs::read_to_string("/proc/stat")?.lines().filter_map(idle_ticks).sum();
-    Ok(Duration::from_millis(ticks * TICK_MS))
+impl CoreTimes {
+    fn read(cores: &CpuSet) -> io::Result<Self> {
+        Ok(Self::parse(&fs::read_to_string("/proc/stat")?, cores))
+    }
+
+    fn parse(stat: &str, cores: &CpuSet) -> Self {
+        const TICK_MS: u64 = 10;
+        let (mut times, mut all_cores, mut runnable) = (Self::default(), 0, 0);
+        for (label, numbers) in stat.lines().filter_map(|line| line.split_once(' ')) {
+            let mut numbers = numbers.split(' ').flat_map(str::parse::<u64>);
+            let mut nth = |skipped| numbers.nth(skipped).unwrap_or(0);
+            if label == "procs_running" {
+                // This thread is one of them.
+                runnable = nth(0).saturating_sub(1);
+            } else if let Some(Ok(core)) = label.strip_prefix("cpu").map(str::parse) {
+                all_cores += 1;
+                if core < CpuSet::MAX_CPU && cores.is_set(core) {
+                    times.idle += Duration::from_millis((nth(3) + nth(0)) * TICK_MS);
+                    times.stolen += Duration::from_millis(nth(2) * TICK_MS);
+                }
+            }
+        }
+        Self { runnable_per_core: runnable as f64 / f64::from(all_cores.max(1)), ..times }
+    }
+}
+
+#[test]
+fn idle_and_stolen_time_are_those_of_the_workers_own_cores() {
+    let stat =
+        "cpu  9 9 9 9 9 9 9 9 0 0\ncpu0 9 9 9 9 9 9 9 9 0 0\ncpu1 1 2 3 40 5 6 7 80 0 0\nprocs_running 4\n";
+    let mut cores = CpuSet::new();
+    cores.set(1);
+    let CoreTimes { idle, stolen, runnable_per_core } = CoreTimes::parse(stat, &cores);
+    assert_eq!((idle.as_millis(), stolen.as_millis(), runnable_per_core), (450, 800, 1.5));
 }

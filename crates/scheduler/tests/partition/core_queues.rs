@@ -31,3 +31,17 @@ fn other_hosts_go_first_then_those_whose_queues_have_room_and_then_it_is_refused
     rig.wait(CORE_QUEUE_LIFE);
     rig.invoke(checkout);
 }
+
+#[test]
+fn a_worker_that_loses_half_of_its_cpu_gets_no_part_of_a_sale_that_the_others_have_room_for() {
+    let mut rig = Rig::new(4, 4, 400, Duration::from_secs(600));
+    let checkout = rig.add_tenant(TenantId(1), 4000).add_functions(TenantId(1), 1)[0];
+    rig.slow_down(0, 1.0);
+
+    for _ in 0..120 {
+        rig.begin_run(checkout).unwrap();
+        rig.wait(Duration::from_millis(10));
+    }
+
+    assert_eq!(rig.runs_by_host()[0], 0);
+}

@@ -263,6 +263,11 @@ impl Rig {
         self.at_placement(|placement, now, out| placement.hear(PARTITION, message, now, out));
     }
 
+    pub fn slow_down(&mut self, worker: usize, wait_per_second: f64) {
+        self.workers[worker].set_cpu(&controller::CpuReading { wait_per_second, ..Default::default() });
+        self.wait(Duration::from_millis(100));
+    }
+
     pub fn end_hanging_inits(&mut self) {
         self.hanging_inits.clear();
         self.end_starts();
