@@ -36,11 +36,15 @@ fn a_scale_in_leaves_enough_hosts_for_a_takeover() {
 
 #[test]
 fn no_worker_exits_between_the_record_of_its_stop_and_the_smaller_roster() {
-    let mut world = five_workers(1);
-    world.lag(FIRST, Node::Etcd, ms(200));
-    scale_in(&mut world, &[C, D, E]);
+    // Three leave the ring as they begin to stop, so a change is already due. With two, the stop alone makes it so.
+    for leavers in [&[C, D, E][..], &[D, E]] {
+        let mut world = five_workers(1);
+        world.lag(FIRST, Node::Etcd, ms(200));
 
-    assert_eq!(world.roster(), 2);
+        scale_in(&mut world, leavers);
+
+        assert_eq!(world.roster(), 5 - leavers.len());
+    }
 }
 
 #[test]
