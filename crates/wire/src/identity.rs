@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -138,9 +138,21 @@ impl Identity {
 
     /// The name that whoever answers at `address` must prove, so that no node can pose as another.
     /// Workers and front-ends join without the others being told, so an unknown address must prove the `role` that is called.
+    /// So must a worker's, since addresses are used again. [`may_answer_at`](Self::may_answer_at) checks the rest.
     pub(crate) fn expected_at(&self, address: SocketAddr, role: Role) -> io::Result<ServerName<'static>> {
-        let name = self.0.listed.get(&address).map(|(_, name)| format!("{name}{NODE_SUFFIX}"));
-        ServerName::try_from(name.unwrap_or_else(|| role_hostname(role))).map_err(io::Error::other)
+        let name = match self.0.listed.get(&address) {
+            Some((Role::Worker, _)) => role_hostname(Role::Worker),
+            Some((_, name)) => format!("{name}{NODE_SUFFIX}"),
+            None => role_hostname(role),
+        };
+        ServerName::try_from(name).map_err(io::Error::other)
+    }
+
+    /// Another node than the listed one may answer only if its certificate was issued for that machine's address.
+    pub(crate) fn may_answer_at(&self, address: SocketAddr, peer: &Peer) -> bool {
+        // Every certificate names 127.0.0.1.
+        let has_succeeded_it = address.ip() != Ipv4Addr::LOCALHOST && peer.addresses.contains(&address.ip());
+        self.0.listed.get(&address).is_none_or(|(_, name)| *name == peer.name || has_succeeded_it)
     }
 }
 

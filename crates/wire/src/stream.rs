@@ -87,6 +87,9 @@ async fn connect_after(
             .await
             .map_err(|error| negotiation::explain(error, identity.role(), address))?;
         let mut stream = Stream::after_handshake(tls.into())?;
+        if !identity.may_answer_at(address, &stream.peer) {
+            return Err(denied(format!("{} answers at {address}, which is not its own", stream.peer.name)));
+        }
         match stream.read_u8().await {
             Ok(ADMITTED) => Ok(stream),
             _ => Err(denied(format!("{} did not admit this node", stream.peer.name))),

@@ -129,6 +129,24 @@ async fn a_worker_cannot_pose_as_placement() {
 }
 
 #[tokio::test]
+async fn a_new_worker_is_believed_at_a_former_workers_address_only_if_it_was_given_that() {
+    for (former, given, is_believed) in [(2, 2, true), (2, 3, false), (1, 1, false)] {
+        let mut cluster = Cluster::new();
+        let port = cluster.address(Role::Worker).port();
+        let mut list_worker = |name: &str, machine: u8| {
+            let worker = cluster.topology.nodes.iter_mut().find(|node| node.role == Role::Worker).unwrap();
+            (worker.name, worker.address) = (name.into(), ([127, 0, 0, machine], port).into());
+            (cluster.identity(Role::Frontend), cluster.address(Role::Worker))
+        };
+        let (caller, address) = list_worker("worker-0", former);
+        list_worker("worker-1", given);
+        cluster.serve(Role::Worker, address);
+
+        assert_eq!(connect(&caller, address).await.is_ok(), is_believed, "{former} and {given}");
+    }
+}
+
+#[tokio::test]
 async fn another_clusters_node_is_turned_away() {
     let ours = Cluster::new();
     let theirs = Cluster { topology: ours.topology.clone(), ..Cluster::new() };
