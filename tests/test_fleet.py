@@ -67,3 +67,22 @@ def test_a_partition_gets_a_new_owner_just_after_most_of_its_workers_have_stoppe
 
     eventually(has_new_owner)
     assert tenant.invoke().result
+
+
+def test_status_asks_more_nodes_than_it_may_have_open_files(machines):
+    stores = "etcd-0 etcd-1 etcd-2 nats-0 nats-1 nats-2"
+    running = f"{stores} control-0 placement-0 frontend-0 dispatcher-0 worker-0"
+    machines.configure(off=" ".join(f"worker-{number}" for number in range(1, 100)), on=running)
+    machine = machines.install("on")
+    for command in "bootstrap", "start", "wait":
+        machine.cli("machine", command)
+
+    def is_complete():
+        said = machines.cli("status", "--json", through=["prlimit", "--nofile=64"], check=False).stdout
+        status = json.loads(said or "{}")
+        ready = [
+            node["name"] for node in status.get("nodes", []) if node["state"] == "ready" and node["release"]
+        ]
+        return status.get("partitions") and sorted(ready) == sorted(running.split())
+
+    eventually(is_complete)

@@ -7,11 +7,11 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::future::join_all;
 use model::{Node, Role, Runtime};
 use rustix::process::{Resource, getrlimit};
 use sandbox::Protection;
 
+use crate::fan_out::ask_all;
 use crate::machine::Machine;
 use crate::output::say;
 use crate::plan::{Plan, Ports, Secrets};
@@ -250,7 +250,7 @@ async fn other_machines(machine: &Machine) -> Result<String> {
             _ => Some(format!("{name} ({address})")),
         }
     };
-    let silent: Vec<_> = join_all(doors.iter().map(knock)).await.into_iter().flatten().collect();
+    let silent: Vec<_> = ask_all(doors.iter().map(knock)).await.into_iter().flatten().collect();
     if !silent.is_empty() {
         bail!("no answer from {}; is it off, or behind a firewall?", silent.join(", "));
     }

@@ -3,6 +3,7 @@
 mod api;
 mod doctor;
 mod exit;
+mod fan_out;
 mod files;
 mod folder;
 mod http_client;

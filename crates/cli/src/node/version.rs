@@ -4,10 +4,10 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use futures::future::join_all;
 use model::{Node, ProtocolVersion, Release, Role};
 use serde::{Deserialize, Serialize};
 
+use crate::fan_out;
 use crate::http_client::trusting;
 use crate::plan::{Plan, authority_in};
 
@@ -33,14 +33,13 @@ impl NodeVersion {
         // That port offers HTTP/2, and then hangs up on it.
         let http = trusting(&authority)?.http1_only().timeout(Duration::from_secs(2));
         let issued = wire::Authority::open(&authority.with_file_name(""))?.credentials_for(member)?;
-        let http = http
-            .identity(reqwest::Identity::from_pem((issued.key + &issued.certificate).as_bytes())?)
-            .build()?;
+        let identity = reqwest::Identity::from_pem((issued.key + &issued.certificate).as_bytes())?;
+        let http = fan_out::client(http.identity(identity))?;
         let ask = async |node: Node| {
             let version = Self::ask(&http, &node).await;
             (node, version)
         };
-        Ok(join_all(topology.nodes.into_iter().map(ask)).await)
+        Ok(fan_out::ask_all(topology.nodes.into_iter().map(ask)).await)
     }
 
     async fn ask(http: &reqwest::Client, node: &Node) -> Option<Self> {

@@ -6,13 +6,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use event_log::Shard;
-use futures::future::try_join_all;
 use model::Role;
 use protocol::Condition;
 use tokio::time::sleep;
 
 use super::metrics::{Page, Scraper};
 use super::traffic::Traffic;
+use crate::fan_out::ask_all;
 use crate::machine::Health;
 use crate::operator::{NodeRow, Status};
 use crate::output::note;
@@ -90,7 +90,8 @@ impl<'a> Gate<'a> {
         let in_service = status.hosts.iter().filter(|host| host.order.is_none()).map(|host| &host.worker);
         let new: BTreeSet<_> = in_service.filter(|worker| !self.outdated.contains(*worker)).collect();
         let workers = self.scraper.nodes(Role::Worker).filter(|node| new.contains(&node.name));
-        for page in try_join_all(workers.map(|node| self.scraper.scrape(node))).await? {
+        for page in ask_all(workers.map(|node| self.scraper.scrape(node))).await {
+            let page = page?;
             let is_failing = page.sum(&["lanternfish_worker_failing"]) > 0.0;
             ensure!(!is_failing, "{} can't fetch code or start sandboxes; its log says why", page.node);
         }

@@ -4,9 +4,9 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures::future::try_join_all;
 use model::Role;
 
+use crate::fan_out::{self, ask_all};
 use crate::machine::{Entry, Manifest};
 
 pub struct Scraper {
@@ -21,7 +21,7 @@ pub struct Page {
 
 impl Scraper {
     pub fn new(dir: &Path) -> Result<Self> {
-        let http = crate::http_client::plain_http().timeout(Duration::from_secs(5)).build()?;
+        let http = fan_out::client(crate::http_client::plain_http().timeout(Duration::from_secs(5)))?;
         Ok(Self { http, manifest: Manifest::read(dir)? })
     }
 
@@ -34,7 +34,7 @@ impl Scraper {
     }
 
     pub async fn scrape_all(&self, role: Role) -> Result<Vec<Page>> {
-        try_join_all(self.nodes(role).map(|node| self.scrape(node))).await
+        ask_all(self.nodes(role).map(|node| self.scrape(node))).await.into_iter().collect()
     }
 }
 

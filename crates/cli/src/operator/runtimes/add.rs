@@ -6,7 +6,6 @@ use anyhow::{Context, Result, ensure};
 use blobs::CodeStore;
 use catalog::{Change, Mirror};
 use clap::Args;
-use futures::future::join_all;
 use model::{
     AddedRuntime, AddedRuntimes, MAX_IMAGE_BYTES, Node, NodeConfig, RUNTIMES_REVISION_GAUGE, Revision, Role,
     Runtime,
@@ -14,6 +13,7 @@ use model::{
 use sandbox::InstalledRuntime;
 
 use super::source;
+use crate::fan_out::{self, ask_all};
 use crate::folder::Folder;
 use crate::output::{note, say};
 use crate::plan::Plan;
@@ -99,7 +99,7 @@ async fn record(
 
 /// A worker that does not answer will install the runtime when it is back.
 async fn wait_for_workers(config: &NodeConfig, revision: Revision) -> Result<()> {
-    let http = crate::http_client::plain_http().timeout(METRICS_TIMEOUT).build()?;
+    let http = fan_out::client(crate::http_client::plain_http().timeout(METRICS_TIMEOUT))?;
     let is_behind = async |node: &Node| -> reqwest::Result<bool> {
         let metrics = http.get(format!("http://{}/metrics", node.metrics)).send().await?.text().await?;
         let gauge = metrics.lines().find(|line| line.starts_with(RUNTIMES_REVISION_GAUGE));
@@ -116,7 +116,7 @@ async fn wait_for_workers(config: &NodeConfig, revision: Revision) -> Result<()>
             first.name
         );
         tokio::time::sleep(POLL_INTERVAL).await;
-        let mut answers = join_all(waiting.iter().map(|(worker, _)| is_behind(worker))).await.into_iter();
+        let mut answers = ask_all(waiting.iter().map(|(worker, _)| is_behind(worker))).await.into_iter();
         waiting.retain_mut(|(worker, heard_at)| match answers.next() {
             Some(Ok(is_behind)) => {
                 *heard_at = Instant::now();

@@ -8,7 +8,6 @@ use std::path::Path;
 
 use anyhow::Result;
 use clap::Args;
-use futures::future::join_all;
 use model::api::{BucketStatus, TenantSummary};
 use model::{Epoch, HostId, HostOrder, PartitionId, Role};
 use protocol::Condition;
@@ -16,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use self::report::Report;
 use crate::api::Api;
+use crate::fan_out::{self, ask_all};
 use crate::folder::Folder;
 use crate::machine::{Entry, Health, Manifest};
 use crate::node::NodeVersion;
@@ -112,7 +112,7 @@ impl Status {
     /// It works while the control plane is down, when it is wanted most.
     pub async fn gather(dir: &Path) -> Result<Self> {
         let (manifest, operator) = (Manifest::read(dir)?, Api::operator(dir)?);
-        let http = crate::http_client::plain_http().build()?;
+        let http = fan_out::client(crate::http_client::plain_http())?;
         let node_row = async |node: &Entry| NodeRow {
             name: node.name.clone(),
             role: node.role,
@@ -126,7 +126,7 @@ impl Status {
             state: node.health(&http).await,
             release: None,
         };
-        let nodes = join_all(manifest.nodes.iter().map(node_row));
+        let nodes = ask_all(manifest.nodes.iter().map(node_row));
         let (nodes, report) = tokio::join!(nodes, operator.get::<Report>("/lanternfish/v1/status"));
         Ok(match report {
             Ok(report) => Self {
