@@ -5,13 +5,15 @@
 //! nobody coordinates, and a dead worker is passed over for its parent. Peers are not trusted: they pass
 //! on chunks that they can't open, and the whole zip must match its hash, or it is fetched again from the store.
 
-use std::collections::{HashMap, VecDeque};
+mod silent_peers;
+
+use std::collections::VecDeque;
 use std::fs::File;
 use std::net::SocketAddr;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, Weak};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use blobs::encrypted;
@@ -27,6 +29,7 @@ use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 use wire::{Identity, Stream};
 
+use self::silent_peers::SilentPeers;
 use super::cache::Name;
 
 const CHILDREN: usize = 16;
@@ -40,8 +43,6 @@ const CHUNKS_KEPT: usize = 64;
 /// A peer that is alive shakes hands at once, and is then given time to ask its own parent.
 const SIGN_OF_LIFE: Duration = Duration::from_millis(250);
 const TIMEOUT: Duration = Duration::from_secs(2);
-/// A peer that has kept us waiting is passed over for this long, or it would do so for every chunk.
-const PASS_OVER_FOR: Duration = Duration::from_secs(10);
 const ORIGIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct Relay<O> {
@@ -51,7 +52,7 @@ pub struct Relay<O> {
     workers: Vec<SocketAddr>,
     cache_root: PathBuf,
     recent: Mutex<VecDeque<(Chunk, Place)>>,
-    passed_over_until: Mutex<HashMap<SocketAddr, Instant>>,
+    silent_peers: Arc<SilentPeers>,
 }
 
 /// Where a recent chunk is. It leaves memory once it has been written to the `copy` of a zip that is being fetched.
@@ -79,8 +80,8 @@ pub struct Chunk {
 impl<O: Origin> Relay<O> {
     pub fn new(origin: O, identity: Identity, config: &NodeConfig, cache_root: PathBuf) -> Arc<Self> {
         let (address, workers) = (config.node.address, config.topology.addresses(Role::Worker));
-        let (recent, passed_over_until) = Default::default();
-        Arc::new(Self { origin, identity, address, workers, cache_root, recent, passed_over_until })
+        let (recent, silent_peers) = Default::default();
+        Arc::new(Self { origin, identity, address, workers, cache_root, recent, silent_peers })
     }
 
     pub fn has_origin(&self) -> bool {
@@ -212,7 +213,7 @@ impl<O: Origin> Relay<O> {
                 return Ok(bytes);
             }
             for peer in ancestors(&self.workers, self.address, chunk) {
-                if self.passed_over_until.lock().unwrap().get(&peer) > Some(&Instant::now()) {
+                if self.silent_peers.contains(peer) {
                     continue;
                 }
                 let error = match self.ask(peer, chunk).await {
@@ -221,12 +222,21 @@ impl<O: Origin> Relay<O> {
                 };
                 tracing::debug!(%peer, "passed over a peer: {error:#}");
                 if error.is::<Elapsed>() {
-                    self.passed_over_until.lock().unwrap().insert(peer, Instant::now() + PASS_OVER_FOR);
+                    self.pass_over(peer);
                 }
             }
             self.origin.chunk(chunk).await
         };
         place.memory.get_or_try_init(fetch).await.cloned()
+    }
+
+    fn pass_over(&self, peer: SocketAddr) {
+        let identity = self.identity.clone();
+        self.silent_peers.insert(peer, move || {
+            let identity = identity.clone();
+            // A refusal is an answer too, since it keeps nobody waiting.
+            async move { timeout(SIGN_OF_LIFE, wire::connect(&identity, peer)).await.is_ok() }
+        });
     }
 
     fn place_for(&self, chunk: Chunk) -> Place {
