@@ -97,6 +97,7 @@ gone from the tree; where it was built, its file names the commit.
 **Isolation**
 
 - [guard](guard.md): a guard that needs no memory, core or fork that it may not get.
+- [cluster-cgroup](cluster-cgroup.md): the CPU weight of a cluster that runs without systemd.
 - [sandbox-processes](sandbox-processes.md): why every sandbox has an init of its own.
 - [outbound-network](outbound-network.md): three ways to let a function connect out.
 - [private-networks](private-networks.md): how a grant reaches running sandboxes, and how a withdrawal ends their connections.
@@ -191,6 +192,10 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [old_images_cannot_open_their_output](bugs/old_images_cannot_open_their_output.md): Images with an old glibc, or none, could not open `/dev/stdout`
 - [replacing_workers_makes_every_frontend_unready](bugs/replacing_workers_makes_every_frontend_unready.md): Replacing the workers made every front-end unready
 - [scaling_in_then_owner_restart_stops_partition](bugs/scaling_in_then_owner_restart_stops_partition.md): A scale-in, and then the owner's restart, stopped a partition
+- [worker_at_reused_address_gets_no_invoke](bugs/worker_at_reused_address_gets_no_invoke.md): A new worker at a former worker's address got no invoke
+- [commands_run_out_of_files_in_large_cluster](bugs/commands_run_out_of_files_in_large_cluster.md): `status` ran out of open files in a large cluster
+- [removed_workers_slow_first_starts](bugs/removed_workers_slow_first_starts.md): Removed workers slowed first starts for good
+- [removed_machines_stay_known](bugs/removed_machines_stay_known.md): A machine's removal or new address reaches other nodes only when they restart
 - [handler_outlives_timeout_on_full_machine](bugs/handler_outlives_timeout_on_full_machine.md): On a machine that was short of memory, a function passed its limit
 - [overrun_lease_kills_every_sandbox](bugs/overrun_lease_kills_every_sandbox.md): One overrun lease cost a worker every tenant's sandboxes
 - [own_error_is_hidden_on_a_full_worker](bugs/own_error_is_hidden_on_a_full_worker.md): On a full worker with cgroup v1, a handler's own error becomes `OutcomeUnknown`

@@ -37,7 +37,22 @@ on while everything else starved, and functions would be blamed for it.
 **A unit's `MemoryMin` does nothing by itself,** because `system.slice` has none to hand down. So workers have a slice of their own. The worker also copies the figure to the cgroup that holds its own
 processes, or its sandboxes would get most of it.
 
+## Figures
+
+A worker had two cores and 600 MB, and another program left 3 MB of that. Four handlers with a timeout of 2 s slept on, under a limit of 4, while callers kept coming. Linux 7.3 with cgroup v1, on a busy virtual machine.
+
+| The disk reads | Guard | Handlers' life past their deadline, by round | Most at once |
+|---|---|---|---|
+| 125 MB/s (4 MB left) | 0.4.0 | 0, 0 s | 4 |
+| 15 MB/s | 0.4.0 | 1.4, 1.5, 1.5 s | 4 |
+| 3 MB/s | 0.4.0 | 8.1 s. The worker had not recovered for a second round | 8 |
+| 3 MB/s | This one | 0, 1.2, 0 s | 4 |
+
+1.2 s is the guard's own time: the lease's 0.5 s of slack, and 0.7 s for the worker to act first. The protections were not measured one by one.
+
+**A wrong guess:** that the first row would show the bug, as it had on a disk that reads 8 MB ahead. This one reads 128 KB ahead, so a page fault cost far less, and the disk had to be slower for the same wait.
+
 ## What is left
 
-Without root the guard has no real-time priority, so a busy machine can delay it as it does any process that mostly sleeps. A cgroup of version 1 that has no `cpu.rt_runtime_us` denies it to root too.
+Without root the guard has no real-time priority, so a busy machine can delay it as it does any process that mostly sleeps. A cgroup of version 1 that has no `cpu.rt_runtime_us` denies it to root too, so the guard steps out of [the one that `up` makes](cluster-cgroup.md).
 `doctor` and the worker's log say so.
