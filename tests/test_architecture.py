@@ -2,6 +2,7 @@
 
 import graphlib
 import re
+import sys
 import tomllib
 
 from harness import BINARY, ROOT, run
@@ -52,3 +53,30 @@ def test_every_metric_has_its_line_of_help():
     sources = [path for path in ROOT.glob("crates/*/src/**/*.rs") if ROOT / "crates/lab" not in path.parents]
     used = {name for path in sources for name in re.findall(r'"lanternfish_(\w+)"', path.read_text())}
     assert used == described, "mend metric_help.txt, and run `WRITE_DOCS=1 cargo test -p cli metric_help`"
+
+
+def test_a_known_bugs_mark_accepts_nothing_but_its_symptom(tmp_path):
+    page = next(ROOT.glob("journal/bugs/*.md")).stem
+    cases = {
+        "symptom": "symptom(True)",
+        "assertion": "assert False",
+        "error": "1 / 0",
+        "fixed": "symptom(False)",
+    }
+    tests = [f"@known_bug('{page}')\ndef test_{name}(): {body}" for name, body in cases.items()]
+    set_up = f"@pytest.fixture\ndef scene(): assert False\n@known_bug('{page}')\ndef test_set_up(scene): symptom(True)"
+    (tmp_path / "test_marks.py").write_text(
+        "\n".join(["import pytest", "from harness import *", *tests, set_up])
+    )
+
+    ran = run(
+        sys.executable,
+        "-m",
+        "pytest",
+        "-q",
+        cwd=tmp_path,
+        env={"PYTHONPATH": str(ROOT / "tests")},
+        check=False,
+    )
+
+    assert "3 failed, 1 xfailed, 1 error" in ran.stdout

@@ -7,7 +7,7 @@ from contextlib import suppress
 from functools import partial
 
 import pytest
-from harness import Tenant, at_once, eventually, refused, returning, zip_of
+from harness import Tenant, at_once, eventually, known_bug, refused, returning, symptom, zip_of
 from harness.triggers import at, triggers
 
 TARGET = {
@@ -287,7 +287,8 @@ def is_refused(scaling, sandboxes):
     try:
         book(scaling, "open", "at(2097-06-01T09:00:00)", sandboxes)
     except scaling.exceptions.ValidationException as error:
-        return "has room for" in str(error)
+        assert "has room for" in str(error)
+        return True
     return scaling.delete_scheduled_action(**TARGET, ScheduledActionName="open") and False
 
 
@@ -306,10 +307,10 @@ def test_a_booking_is_refused_if_even_empty_handlers_would_not_fit_the_workers_m
     assert is_refused(scaling, 5) and not is_refused(scaling, 4)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/booking_ignores_memory.md")
+@known_bug("booking_ignores_memory")
 def test_a_booking_must_fit_the_workers_memory_with_what_its_own_code_holds(small_worker):
     code = zip_of({"index.py": "import os\nheld = os.urandom(50 << 20)\nhandler = lambda *_: len(held)"})
     scaling = registered(small_worker, code=code, Environment={"Variables": {"LD_PRELOAD": "libm.so.6"}})
-    small_worker.invoke(Qualifier="live")
+    assert small_worker.invoke(Qualifier="live").result
 
-    assert is_refused(scaling, 100)
+    symptom(not is_refused(scaling, 100), "it was booked")

@@ -8,7 +8,19 @@ import zlib
 from pathlib import Path
 
 import pytest
-from harness import INVOKE, Caller, browse, dial, eventually, open_url, refused, returning, zip_of
+from harness import (
+    INVOKE,
+    Caller,
+    browse,
+    dial,
+    eventually,
+    known_bug,
+    open_url,
+    refused,
+    returning,
+    symptom,
+    zip_of,
+)
 from harness.events import json_lines
 from harness.links import secured
 
@@ -133,7 +145,7 @@ def handler(event, context):
     eventually(lambda: [line["message"] for line in json_lines(tenant, "logs", "sample")] == ["run"] * 16)
 
 
-TOO_MANY = pytest.mark.xfail(strict=True, reason="journal/bugs/long_chain_is_stopped_early.md")
+TOO_MANY = known_bug("long_chain_is_stopped_early")
 
 
 @pytest.mark.parametrize("functions", [24, 999, pytest.param(1000, marks=TOO_MANY)])
@@ -144,7 +156,10 @@ def test_a_chain_through_many_functions_is_not_taken_for_a_loop(tenant, function
     chain = f"os.environ.update(_X_AMZN_TRACE_ID='Root=1-00000000-{'0' * 24};Lineage={counts}')"
     own_trace = "os.environ['_X_AMZN_TRACE_ID']"
 
-    assert evaluate(f"{chain} or invoke('prices')") == 90
+    price = evaluate(f"{chain} or invoke('prices')")
+
+    symptom(price == "RecursiveInvocationException", price)
+    assert price == 90
     assert evaluate(f"{chain} or invoke('sample', {own_trace!r})").endswith(
         f"{counts},{zlib.crc32(b'sample'):08x}:1"
     )

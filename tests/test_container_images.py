@@ -14,7 +14,7 @@ from contextlib import ExitStack
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
-from harness import ROLE, SAMPLE, Tenant, at_once, eventually, refused, returning
+from harness import ROLE, SAMPLE, Tenant, at_once, eventually, known_bug, refused, returning, symptom
 from harness.bucket import stored_zips
 from harness.certificates import make_certificate
 from harness.clocks import restart_with_clock
@@ -671,16 +671,17 @@ def test_an_image_that_does_not_load_our_library_can_open_its_output(tenant, reg
     eventually(lambda: {"looked", "warned"} <= set(tenant.cli("logs", "sample").stdout.split()))
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/old_images_cannot_open_their_output.md")
+@known_bug("old_images_cannot_open_their_output")
 def test_and_it_can_open_meminfo(tenant, registry):
     deploy_without_our_library(tenant, registry)
 
-    assert tenant.invoke(event={"at": "open('/proc/meminfo').read(8)"}).result == "MemTotal"
+    answer = tenant.invoke(event={"at": "open('/proc/meminfo').read(8)"})
+
+    symptom("FileNotFoundError" in str(answer.payload), answer.payload)
+    assert answer.result == "MemTotal"
 
 
-JAVA_GOES_LIVE = pytest.mark.xfail(
-    strict=True, reason="journal/bugs/deploy_puts_java_without_its_jar_live.md"
-)
+JAVA_GOES_LIVE = known_bug("deploy_puts_java_without_its_jar_live")
 
 
 @pytest.mark.parametrize(
@@ -697,7 +698,9 @@ def test_an_images_java_handler_that_cannot_be_loaded_never_goes_live(files, ten
 
     deployed = tenant.cli("deploy", tmp_path, check=False)
 
-    assert "no public zero-argument constructor" in deployed.stderr, tenant.invoke("till:live").payload
+    cause = "no public zero-argument constructor"
+    symptom(deployed.returncode == 0 and cause in str(tenant.invoke("till:live").payload), "it went live")
+    assert cause in deployed.stderr
 
 
 def test_deploying_an_image_again_stores_the_parts_that_the_bucket_has_lost(tenant, registry):

@@ -11,7 +11,7 @@ from contextlib import suppress
 
 import pytest
 import urllib3
-from harness import SAMPLE, etcd, eventually, returning
+from harness import SAMPLE, etcd, eventually, known_bug, returning, symptom
 from harness.cluster import is_ready
 from harness.etcd import MEMBERS, SMALL
 from harness.links import dial, secured
@@ -315,12 +315,17 @@ def test_a_node_notices_that_etcd_was_set_back_though_it_has_since_passed_the_no
     eventually(lambda: "restored or set back" in etcd.log(cluster, "dispatcher-0"))
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/two_members_cannot_start_alone.md")
+@known_bug("two_members_cannot_start_alone")
 def test_two_members_start_again_without_the_third(own_cluster):
     cluster = own_cluster(*SMALL)
     etcd.kill(cluster, "etcd-0", "etcd-1", "etcd-2")
 
-    for member in "etcd-0", "etcd-1":
-        cluster.cli("node", "start", member)
+    logs, began = [start(cluster, member) for member in ("etcd-0", "etcd-1")], time.monotonic()
 
-    eventually(lambda: cluster.cli("tenant", "create", "shop", check=False).returncode == 0, within=10)
+    def serves():
+        if cluster.cli("tenant", "create", "shop", check=False).returncode == 0:
+            return True
+        is_held = any("not starting etcd" in said() for said in logs)
+        symptom(is_held and time.monotonic() > began + 10, "the gate holds one back")
+
+    eventually(serves)

@@ -5,10 +5,9 @@ import signal
 import time
 from contextlib import suppress
 
-import pytest
 import urllib3
 from botocore.exceptions import ClientError
-from harness import at_once, eventually, refused, zip_of
+from harness import at_once, eventually, known_bug, refused, symptom, zip_of
 from harness.events import arn, deploy, json_lines, runs, send
 from harness.triggers import at, schedule
 
@@ -186,13 +185,7 @@ def test_after_a_takeover_an_event_does_not_wait_for_a_neighbours_backlog_to_be_
     eventually(lambda: cluster.metric("dispatcher", "lanternfish_dispatcher_shards_followed") == 0)
 
 
-class WaitedForNeighbour(Exception):
-    pass
-
-
-@pytest.mark.xfail(
-    raises=WaitedForNeighbour, strict=True, reason="journal/bugs/takeover_waits_for_neighbours_backlog.md"
-)
+@known_bug("takeover_waits_for_neighbours_backlog")
 def test_after_a_stop_of_all_dispatchers_an_event_does_not_wait_for_a_neighbours_backlog_to_be_read(
     own_cluster,
 ):
@@ -210,5 +203,5 @@ def test_after_a_stop_of_all_dispatchers_an_event_does_not_wait_for_a_neighbours
     cluster.cli("node", "start", "dispatcher-0")
     eventually(lambda: event in [run["id"] for run in runs(neighbour)])
 
-    if megabytes_read(cluster) - before >= 2 * backlog:
-        raise WaitedForNeighbour
+    read = megabytes_read(cluster) - before
+    symptom(read >= 2 * backlog, f"{read} MB were read first")

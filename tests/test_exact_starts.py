@@ -8,7 +8,7 @@ import re
 from datetime import UTC, datetime
 
 import pytest
-from harness import SAMPLE, at_once, eventually, zip_of
+from harness import SAMPLE, at_once, eventually, known_bug, scenes, symptom, zip_of
 from harness.code import PYTHONS
 
 CHECKOUT = """
@@ -171,7 +171,7 @@ def handler(event, context):
     assert tenant.invoke(Qualifier=version).result is True
 
 
-STILL_DIFFERS = pytest.mark.xfail(strict=True, reason="journal/bugs/small_differences_of_clones.md")
+STILL_DIFFERS = known_bug("small_differences_of_clones")
 
 
 @pytest.mark.parametrize("function", ["Date.now", pytest.param("Math.random", marks=STILL_DIFFERS)])
@@ -182,15 +182,21 @@ def test_a_node_clones_functions_are_nodes_own(tenant, function):
     pid, text = tenant.invoke().result
     if pid != CLONE_PID:
         pytest.skip("the invoke reached a worker that had no template yet")
+    symptom("[native code]" not in text, text)
     assert text == f"function {function.split('.')[1]}() {{ [native code] }}"
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/timeout_includes_cold_start.md")
+@known_bug("timeout_includes_cold_start")
 def test_a_cold_start_takes_none_of_a_handlers_time(tenant):
     source = "import time\ntime.sleep(2)\nhandler = lambda *_: time.sleep(2) or 1"
-    tenant.deploy_without_templates(code=zip_of({"index.py": source}), Timeout=3)
 
-    assert tenant.invoke().result == 1
+    for scene in scenes(tenant.cluster):
+        name = f"cold-{scene.number}"
+        tenant.deploy_without_templates(name, code=zip_of({"index.py": source}), Timeout=3)
+        answer = scene.watch(tenant.invoke, name)
+
+    symptom("Sandbox.Timedout" in str(answer.payload), answer.payload)
+    assert answer.result == 1
 
 
 @STILL_DIFFERS
@@ -202,4 +208,6 @@ Date.now();
 exports.handler = async () => cpuUsage().user"""
     tenant.deploy_as("default", runtime="nodejs22.x", code=zip_of({"index.js": source}), Timeout=60)
 
-    assert tenant.invoke().result < 150_000
+    used_us = tenant.invoke().result
+
+    symptom(used_us >= 150_000, f"the clone computed for {used_us} µs")

@@ -4,7 +4,7 @@ from signal import SIGCONT, SIGSTOP
 
 import pytest
 import urllib3
-from harness import etcd
+from harness import etcd, known_bug, symptom
 
 
 @pytest.fixture
@@ -12,11 +12,7 @@ def cluster(own_cluster):
     return own_cluster(*etcd.SMALL)
 
 
-@pytest.mark.xfail(
-    raises=urllib3.exceptions.TimeoutError,
-    strict=True,
-    reason="journal/bugs/stopped_frontend_answers_late.md",
-)
+@known_bug("stopped_frontend_answers_late")
 def test_a_front_end_that_is_stopped_answers_within_the_timeout(cluster):
     tenant = cluster.new_tenant()
     tenant.deploy(Timeout=1)
@@ -27,5 +23,7 @@ def test_a_front_end_that_is_stopped_answers_within_the_timeout(cluster):
         urllib3.request(
             "POST", request.url, body=b"{}", headers=dict(request.headers), retries=False, timeout=2
         )
+    except urllib3.exceptions.ReadTimeoutError as silence:
+        symptom(True, silence)
     finally:
         cluster.signal(cluster.nodes("frontend")[0], SIGCONT)

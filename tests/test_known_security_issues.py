@@ -14,9 +14,11 @@ from harness import (
     Http2,
     browse,
     eventually,
+    known_bug,
     open_url,
     returning,
     run,
+    symptom,
     zip_of,
 )
 from harness.code import go_program
@@ -29,17 +31,9 @@ from test_tls_by_default import MACHINE
 TEN_YEARS_S = 10 * 365 * 86400
 
 
-class Exposed(Exception):
-    """The one failure that is expected. A scene that can't be set fails its test."""
-
-
-def ensure(is_safe):
-    if not is_safe:
-        raise Exposed
-
-
-def known_issue(name):
-    return pytest.mark.xfail(raises=Exposed, strict=True, reason=f"journal/bugs/{name}.md")
+def ensure_refused(status):
+    symptom(status == 200, "it was served")
+    assert status == 403
 
 
 def public_url(tenant, **settings):
@@ -47,16 +41,19 @@ def public_url(tenant, **settings):
     return open_url(tenant.client, **SAMPLE)
 
 
-@known_issue("unknown_role_may_invoke_everything")
+@known_bug("unknown_role_may_invoke_everything")
 def test_a_function_from_before_its_accounts_first_role_invokes_nothing_without_one(tenant):
     source = "import boto3\nhandler = lambda *_: boto3.client('lambda').invoke(FunctionName='sample')['StatusCode']"
     tenant.deploy("caller", code=zip_of({"index.py": source}), MemorySize=256)
     tenant.deploy(Role=new_role(tenant, "till"))
 
-    ensure(tenant.invoke("caller").payload != 200)
+    answer = tenant.invoke("caller")
+
+    symptom(answer.payload == 200, "the invoke was served")
+    assert "AccessDenied" in answer.error["errorMessage"]
 
 
-@known_issue("plain_http_is_served_by_default")
+@known_bug("plain_http_is_served_by_default")
 def test_an_older_cluster_refuses_plain_http_too(tmp_path):
     file, folder = tmp_path / "cluster.toml", tmp_path / "cluster"
     file.write_text(f'region = "local-1"\npartitions = 1\n{MACHINE}')
@@ -67,16 +64,17 @@ def test_an_older_cluster_refuses_plain_http_too(tmp_path):
 
     run(BINARY, "configure", file, "--dir", folder)
 
-    ensure(json.loads((folder / "topology.json").read_text())["settings"].get("frontend_requires_tls"))
+    settings = json.loads((folder / "topology.json").read_text())["settings"]
+    symptom(not settings.get("frontend_requires_tls"), "it does not require TLS")
 
 
-@known_issue("metrics_and_internal_names_are_readable")
+@known_bug("metrics_and_internal_names_are_readable")
 @pytest.mark.parametrize("role", ["frontend", "etcd"])
 def test_metrics_need_a_key(cluster, role):
-    ensure(urllib3.request("GET", cluster.nodes(role)[0]["metrics"], timeout=60).status != 200)
+    ensure_refused(urllib3.request("GET", cluster.nodes(role)[0]["metrics"], timeout=60).status)
 
 
-@known_issue("signed_request_can_be_replayed")
+@known_bug("signed_request_can_be_replayed")
 def test_a_signed_request_is_served_only_once(tenant):
     tenant.deploy()
     request = tenant.sign("POST", INVOKE, b"{}")
@@ -87,10 +85,10 @@ def test_a_signed_request_is_served_only_once(tenant):
         ).status
 
     assert send() == 200
-    ensure(send() == 403)
+    ensure_refused(send())
 
 
-@known_issue("restore_brings_back_revoked_keys")
+@known_bug("restore_brings_back_revoked_keys")
 def test_a_revoked_key_stays_revoked_in_a_cluster_with_a_new_bucket(own_cluster, tmp_path):
     old = own_cluster(*SMALL)
     tenant = old.new_tenant()
@@ -105,10 +103,10 @@ def test_a_revoked_key_stays_revoked_in_a_cluster_with_a_new_bucket(own_cluster,
     for caller in tenant, leaked:
         follow(caller, new)
     eventually(lambda: tenant.http("GET", KEYS).status == 200)
-    ensure(leaked.http("GET", KEYS).status == 403)
+    ensure_refused(leaked.http("GET", KEYS).status)
 
 
-@known_issue("streamed_body_is_read_as_a_response")
+@known_bug("streamed_body_is_read_as_a_response")
 def test_a_document_that_a_go_handler_streams_sets_no_cookie(tenant):
     code, variables = zip_of({"bootstrap": go_program("echo")}), {"Variables": {"ANSWER": "stream"}}
     url = public_url(tenant, runtime="provided.al2023", code=code, Environment=variables)
@@ -116,10 +114,11 @@ def test_a_document_that_a_go_handler_streams_sets_no_cookie(tenant):
     page = browse("POST", url, body=json.dumps({"statusCode": 200, "cookies": ["session=planted"]}))
 
     assert page.status == 200
-    ensure("Set-Cookie" not in page.headers)
+    symptom("planted" in page.headers.get("Set-Cookie", ""), page.headers)
+    assert "Set-Cookie" not in page.headers
 
 
-@known_issue("script_sets_cookies_for_other_urls")
+@known_bug("script_sets_cookies_for_other_urls")
 def test_a_script_sets_no_cookie_for_another_tenants_url(cluster, page):
     html = {"statusCode": 200, "headers": {"content-type": "text/html"}, "body": "<p>A shop"}
     first, second = (public_url(cluster.new_tenant(), code=returning(html)) for _ in range(2))
@@ -128,16 +127,18 @@ def test_a_script_sets_no_cookie_for_another_tenants_url(cluster, page):
     page.evaluate(f"document.cookie = 'session=planted; Domain={urlsplit(first).hostname.split('.', 1)[1]}'")
     page.goto(second)
 
-    ensure(page.evaluate("document.cookie") == "")
+    cookie = page.evaluate("document.cookie")
+    symptom(cookie == "session=planted", cookie)
+    assert cookie == ""
 
 
-@known_issue("stolen_nodes_reach_too_far")
+@known_bug("stolen_nodes_reach_too_far")
 @pytest.mark.parametrize("role", ["frontend", "dispatcher"])
 def test_the_seal_key_is_kept_from_a_node_that_faces_tenants(cluster, role):
-    ensure(not (cluster.credentials(role) / "seal.key").exists())
+    symptom((cluster.credentials(role) / "seal.key").exists(), "it has the key")
 
 
-@known_issue("stolen_nodes_reach_too_far")
+@known_bug("stolen_nodes_reach_too_far")
 @pytest.mark.parametrize("role", ["frontend", "dispatcher"])
 def test_etcd_takes_no_write_from_a_node_that_faces_tenants(cluster, role):
     url, key = "https://etcd/etcdserverpb.KV/DeleteRange", b"tenant/none"
@@ -150,14 +151,14 @@ def test_etcd_takes_no_write_from_a_node_that_faces_tenants(cluster, role):
         answer = client.finish(client.start(call))
 
     # A call that fails has only a status.
-    ensure(not answer.body)
+    symptom(answer.body, "the deletion was served")
 
 
-@known_issue("stolen_nodes_reach_too_far")
+@known_bug("stolen_nodes_reach_too_far")
 def test_a_nodes_certificate_expires(cluster):
     certificate = cluster.credentials("worker") / "node.pem"
 
-    ensure(
-        "will expire"
-        in run("openssl", "x509", "-in", certificate, "-noout", "-checkend", TEN_YEARS_S, check=False).stdout
-    )
+    said = run("openssl", "x509", "-in", certificate, "-noout", "-checkend", TEN_YEARS_S, check=False).stdout
+
+    symptom("will not expire" in said, said)
+    assert "will expire" in said

@@ -6,7 +6,7 @@ from contextlib import suppress
 from signal import SIGCONT, SIGSTOP
 
 import pytest
-from harness import INVOKE, eventually
+from harness import INVOKE, eventually, known_bug, symptom
 from harness.bucket import bucket_down, stored_zips
 from harness.etcd import SMALL
 from test_backup import back_up_and_stop, follow
@@ -14,19 +14,6 @@ from test_history import totals, until_counted
 from test_log_store import printed, printer, say, until_told
 
 RESENDS = "lanternfish_log_resends_total"
-
-
-class LostError(Exception):
-    """The only way in which these tests are expected to fail."""
-
-
-def expected_to_fail(bug):
-    return pytest.mark.xfail(strict=True, raises=LostError, reason=f"journal/bugs/{bug}.md")
-
-
-def check(is_kept):
-    if not is_kept:
-        raise LostError
 
 
 def restart(cluster, nodes):
@@ -79,7 +66,7 @@ def test_a_function_that_began_on_an_unheard_worker_is_told_of_its_loss(own_clus
     eventually(lambda: "may be missing" in "".join(printed(tenant)), within=20)
 
 
-@expected_to_fail("unsent_lines_go_with_their_worker")
+@known_bug("unsent_lines_go_with_their_worker")
 def test_an_answered_runs_lines_outlast_its_workers_disk(own_cluster):
     cluster = own_cluster(*SMALL)
     say(tenant := printer(cluster), "before")
@@ -91,7 +78,9 @@ def test_an_answered_runs_lines_outlast_its_workers_disk(own_cluster):
     restart(cluster, lost)
 
     until_told(tenant, "may be missing")
-    check("unsent" in printed(tenant))
+    lines = printed(tenant)
+    assert "before" in lines
+    symptom("unsent" not in lines, lines)
 
 
 def test_an_answered_run_is_counted_once_though_its_worker_is_killed(own_cluster):
@@ -146,7 +135,7 @@ def test_runs_that_wait_for_the_bucket_are_counted_once_whatever_becomes_of_the_
     until_counted(tenant, invokes=11 if disk == "lost_for_good" else 12)
 
 
-@expected_to_fail("killed_node_loses_its_last_counts")
+@known_bug("killed_node_loses_its_last_counts")
 def test_an_answered_run_is_counted_though_its_worker_is_lost(own_cluster):
     cluster = own_cluster(*SMALL)
     say(tenant := printer(cluster), "counted")
@@ -162,10 +151,12 @@ def test_an_answered_run_is_counted_though_its_worker_is_lost(own_cluster):
 
     assert tenant.invoke().error
     eventually(lambda: totals(tenant).get("errors"))
-    check(totals(tenant).get("invokes") == 3)
+    invokes = totals(tenant).get("invokes")
+    symptom(invokes == 2, "one of three runs is not counted")
+    assert invokes == 3
 
 
-@expected_to_fail("lost_end_of_a_log_goes_unnoticed")
+@known_bug("lost_end_of_a_log_goes_unnoticed")
 def test_a_read_is_refused_though_all_who_knew_of_the_lost_lines_are_gone(own_cluster):
     cluster = own_cluster(*SMALL)
     say(tenant := printer(cluster), "before")
@@ -186,7 +177,8 @@ def test_a_read_is_refused_though_all_who_knew_of_the_lost_lines_are_gone(own_cl
         read = tenant.cli("logs", "sample", check=False)
         return read if read.returncode == 0 or "missing" in read.stderr else None
 
-    check(eventually(answer).returncode != 0)
+    read = eventually(answer)
+    symptom(read.returncode == 0 and "lost" not in read.stdout, read.stdout)
 
 
 def test_a_backup_has_the_logs(own_cluster, tmp_path):
@@ -202,7 +194,7 @@ def test_a_backup_has_the_logs(own_cluster, tmp_path):
     assert printed(tenant) == ["before", "after"]
 
 
-@expected_to_fail("damaged_code_is_found_too_late")
+@known_bug("damaged_code_is_found_too_late")
 def test_one_machines_bucket_has_a_second_copy_of_code(own_cluster):
     cluster = own_cluster(*SMALL)
     cluster.cli("node", "stop", "worker-0")
@@ -212,4 +204,7 @@ def test_one_machines_bucket_has_a_second_copy_of_code(own_cluster):
     cluster.cli("node", "start", "worker-0")
     cluster.until_serving()
 
-    check(tenant.http("POST", INVOKE, {}).status == 200)
+    answer = tenant.http("POST", INVOKE, {})
+
+    symptom(answer.status >= 500 and b"code" in answer.data, answer.data)
+    assert answer.status == 200

@@ -10,7 +10,7 @@ import pytest
 import test_mappings
 import urllib3
 from confluent_kafka.admin import NewPartitions
-from harness import at_once, eventually, run, zip_of
+from harness import at_once, eventually, known_bug, run, symptom, zip_of
 from harness.brokers import PLAIN
 from harness.events import runs
 from harness.links import dial
@@ -272,9 +272,7 @@ def test_a_record_that_always_fails_is_neither_committed_nor_overtaken_until_it_
     eventually(lambda: topic.is_drained() and numbers(tenant)[-2:] == [0, 1])
 
 
-BEYOND_A_BATCH = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/kafka_record_holds_up_its_partition.md"
-)
+BEYOND_A_BATCH = known_bug("kafka_record_holds_up_its_partition")
 
 
 @pytest.mark.parametrize("mib", [31, pytest.param(33, marks=BEYOND_A_BATCH)])
@@ -292,8 +290,9 @@ def handler(event, context):
     uuid = tenant.client.create_event_source_mapping(FunctionName="large", **topic.source)["UUID"]
 
     eventually(lambda: topic.is_drained() or "too " in last_result(tenant, uuid))
-    is_drained = topic.is_drained()
+    is_drained, shown = topic.is_drained(), last_result(tenant, uuid)
     tenant.client.delete_event_source_mapping(UUID=uuid)
+    symptom(not is_drained and "too large" in shown, shown)
     assert is_drained
     assert eventually(lambda: len(it := runs(tenant, "large")) >= 3 and it) == [[0], [mib], [0]]
 

@@ -14,7 +14,18 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import ROOT, SAMPLE, at_once, eventually, run, sample_code, skip_unless, zip_of
+from harness import (
+    ROOT,
+    SAMPLE,
+    at_once,
+    eventually,
+    known_bug,
+    run,
+    sample_code,
+    skip_unless,
+    symptom,
+    zip_of,
+)
 from harness.netns import bring_up, in_new_network
 from harness.tenant import SANDBOX_KINDS
 
@@ -103,10 +114,12 @@ def test_public_and_allowed_hosts_are_reached(host, function):
     assert function("fetch", f"http://{host}/") == "paid"
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/metrics_and_internal_names_are_readable.md")
+@known_bug("metrics_and_internal_names_are_readable")
 @pytest.mark.parametrize("name", ["vault.internal", "long-answer.internal"])
 def test_a_function_does_not_learn_the_address_of_an_internal_name(cluster, name):
-    assert caller_in(cluster, "ordinary")("resolve", name) != "10.9.0.5"
+    address = caller_in(cluster, "ordinary")("resolve", name)
+
+    symptom(address == "10.9.0.5", address)
 
 
 def test_sockets_behave_as_they_do_anywhere(function):

@@ -10,7 +10,20 @@ from signal import SIGCONT, SIGKILL, SIGSTOP
 
 import pytest
 from botocore.exceptions import BotoCoreError, ClientError
-from harness import INVOKE, SAMPLE, Caller, Hold, Http2, at_once, browse, dial, eventually, open_url
+from harness import (
+    INVOKE,
+    SAMPLE,
+    Caller,
+    Hold,
+    Http2,
+    at_once,
+    browse,
+    dial,
+    eventually,
+    known_bug,
+    open_url,
+    symptom,
+)
 from harness.bucket import bucket_down
 from harness.cluster import is_ready
 
@@ -251,7 +264,7 @@ def test_a_front_end_that_restarts_while_etcd_is_down_serves_what_is_still_allow
     eventually(lambda: Caller(cluster, key).http("POST", INVOKE, {}).status == 200)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
+@known_bug("restarted_worker_waits_for_etcd")
 @pytest.mark.parametrize("role", ["frontend", "placement", "control", "dispatcher"])
 def test_a_node_that_starts_on_an_empty_disk_while_etcd_is_down_is_ready(own_cluster, role):
     cluster = own_cluster("--workers", 1, "--partitions", 1)
@@ -262,7 +275,13 @@ def test_a_node_that_starts_on_an_empty_disk_while_etcd_is_down_is_ready(own_clu
 
     cluster.cli("node", "start", node["name"])
 
-    eventually(lambda: is_ready(cluster.node(node["name"])), within=10)
+    began, node = time.monotonic(), cluster.node(node["name"])
+    eventually(lambda: is_ready(node) or time.monotonic() > began + 10)
+    if not is_ready(node):
+        assert os.path.exists(f"/proc/{node['pid']}/exe"), "it has ended"
+        for member in cluster.nodes("etcd"):
+            cluster.cli("node", "start", member["name"])
+        symptom(eventually(lambda: is_ready(node)), "it was ready only once etcd was back")
 
 
 def test_a_worker_that_restarts_while_etcd_is_down_serves_again(own_cluster):

@@ -1,10 +1,11 @@
 """One tenant's locks on the files that every sandbox has do not reach another."""
 
+import fcntl
 import os
 import random
 
 import pytest
-from harness import skip_unless, zip_of
+from harness import known_bug, skip_unless, symptom, zip_of
 from harness.tenant import SANDBOX_KINDS
 
 LOCKER = """
@@ -50,17 +51,20 @@ def test_a_lock_on_standard_input_reaches_no_other_tenants_sandbox(tenants):
     assert [ask("flock(0, LOCK_EX | LOCK_NB)") for ask in tenants] == ["locked"] * 2
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/read_locks_are_seen_by_other_tenants.md")
+@known_bug("read_locks_are_seen_by_other_tenants")
 @pytest.mark.parametrize("path", ["/proc/self/exe", "/"], ids=["interpreter", "root"])
 def test_a_read_lock_on_a_shared_file_is_not_seen_by_another_tenant(tenants, path):
     (signals, listens), offset = tenants, random.randrange(1 << 40)
     file = f"os.open('{path}', os.O_RDONLY)"
     assert signals(f"lockf({file}, LOCK_SH, 1, {offset})") == "locked"
 
-    assert listens(f"fcntl({file}, F_GETLK, byte(F_WRLCK, {offset}))[0] == F_UNLCK") is True
+    found = listens(f"fcntl({file}, F_GETLK, byte(F_WRLCK, {offset}))[0]")
+
+    symptom(found == fcntl.F_RDLCK, "it sees the lock")
+    assert found == fcntl.F_UNLCK
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/devices_are_shared_without_root.md")
+@known_bug("devices_are_shared_without_root")
 def test_a_lock_on_a_device_reaches_no_other_tenant_on_a_worker_that_cannot_make_devices(own_cluster):
     cluster = own_cluster("--workers", 1, "--partitions", 1)
     if os.geteuid() == 0:
@@ -72,4 +76,7 @@ def test_a_lock_on_a_device_reaches_no_other_tenant_on_a_worker_that_cannot_make
         tenant.deploy(code=zip_of({"index.py": LOCKER}))
 
     lock = f"lockf(os.open('/dev/null', os.O_WRONLY), LOCK_EX | LOCK_NB, 1, {offset})"
-    assert [tenant.invoke(event=lock).result for tenant in tenants] == ["locked"] * 2
+    results = [tenant.invoke(event=lock).result for tenant in tenants]
+
+    symptom(results == ["locked", "held by another"], results)
+    assert results == ["locked"] * 2

@@ -6,7 +6,7 @@ import time
 from functools import partial
 
 import pytest
-from harness import at_once, eventually, require, run, zip_of
+from harness import at_once, eventually, known_bug, require, run, symptom, zip_of
 from harness.netns import without_routes
 
 
@@ -109,13 +109,7 @@ def test_an_event_that_takes_far_longer_than_its_timeout_to_arrive_is_run(tenant
     assert runs_within(tenant, 1, 3_000_000)
 
 
-class SentAgain(Exception):
-    pass
-
-
-@pytest.mark.xfail(
-    strict=True, raises=SentAgain, reason="journal/bugs/large_events_never_run_on_slow_link.md"
-)
+@known_bug("large_events_never_run_on_slow_link")
 def test_an_event_that_is_throttled_when_its_payload_has_arrived_is_not_sent_again(tenant, one_dispatcher):
     size, runs = 500_000, partial(tenant.cluster.metric, "worker", "lanternfish_worker_runs_total")
     limit_link_to_worker(tenant.cluster, "2mbit")
@@ -132,5 +126,4 @@ def test_an_event_that_is_throttled_when_its_payload_has_arrived_is_not_sent_aga
         pytest.skip("it has run with its first lease")
     tenant.client.delete_function_concurrency(FunctionName="sample")
 
-    if not runs_within(tenant, 1, 1.9 * size):
-        raise SentAgain
+    symptom(not runs_within(tenant, 1, 1.9 * size), "the link carried it twice")

@@ -11,7 +11,7 @@ import sys
 import textwrap
 
 import pytest
-from harness import SAMPLE, at_once, eventually, exclusively, run, skip_unless, zip_of
+from harness import SAMPLE, at_once, eventually, exclusively, known_bug, run, skip_unless, symptom, zip_of
 from harness.code import NODES, PYTHONS
 from harness.support import ROOT
 
@@ -600,20 +600,16 @@ def test_clones_share_a_credential_that_the_import_fetched(tenant):
     assert len({answer["value"] for answer in answers}) == 1
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="journal/bugs/fetched_seed_repeats_in_clones.md"
-)
+@known_bug("fetched_seed_repeats_in_clones")
 def test_a_seed_that_the_import_fetched_differs_in_clones(tenant):
     """The template is that of the test above, so no rule for templates can pass both."""
     answers = fetches_a_token(tenant).first_answers(3, "token * 48271 % 2147483647")
 
     skip_unless({answer["kind"] for answer in answers} == {"snap-start"}, "one was no clone")
-    assert len({answer["value"] for answer in answers}) == len(answers)
+    symptom(len({answer["value"] for answer in answers}) < len(answers), answers)
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="journal/bugs/fetched_seed_repeats_in_clones.md"
-)
+@known_bug("fetched_seed_repeats_in_clones")
 @pytest.mark.parametrize(
     "kind, value",
     [
@@ -630,19 +626,20 @@ def test_a_seed_from_what_ordinary_imports_also_read_differs_in_clones(tenant, k
     answers = kind(tenant, f"{prelude}seed = {value}").first_answers(3, "seed")
 
     skip_unless({answer["kind"] for answer in answers} == {"snap-start"}, "one was no clone")
-    assert len({answer["value"] for answer in answers}) == len(answers)
+    symptom(len({answer["value"] for answer in answers}) < len(answers), answers)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/priming_work_runs_in_clones.md")
+@known_bug("priming_work_runs_in_clones")
 def test_work_that_priming_left_in_a_plain_list_is_not_in_a_clone(tenant):
     event = json.dumps({"nap": 0, "expression": "orders.append('made up')"})
 
-    assert (
-        Function(tenant, "orders = []", {"priming-event.json": event}).invoke("orders").result["value"] == []
-    )
+    orders = Function(tenant, "orders = []", {"priming-event.json": event}).invoke("orders").result["value"]
+
+    symptom("made up" in orders, orders)
+    assert orders == []
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/small_differences_of_clones.md")
+@known_bug("small_differences_of_clones")
 def test_default_clones_differ_in_their_hashes_or_addresses_as_fresh_processes_do(tenant):
     function = Function(tenant, snap_start=False)
     eventually(
@@ -652,7 +649,7 @@ def test_default_clones_differ_in_their_hashes_or_addresses_as_fresh_processes_d
     answers = function.first_answers(3, "[os.getpid(), hash('a'), id(os)]")
 
     skip_unless(all(answer["value"][0] != 2 for answer in answers), "one was no clone")
-    assert len({str(answer["value"]) for answer in answers}) == len(answers)
+    symptom(len({str(answer["value"]) for answer in answers}) < len(answers), answers)
 
 
 def test_a_version_whose_clones_die_as_they_start_falls_back_and_fails_no_invoke(tenant):

@@ -9,7 +9,7 @@ from pathlib import Path
 from signal import SIGCONT, SIGSTOP
 
 import pytest
-from harness import SAMPLE, Hold, eventually, skip_unless, zip_of
+from harness import SAMPLE, Hold, eventually, known_bug, skip_unless, symptom, zip_of
 from harness.tenant import SANDBOX_KINDS
 
 HANDLER = """
@@ -83,7 +83,7 @@ def test_a_child_process_has_all_the_room_from_its_first_call(kind, tenant):
     assert answer.result == [0, 10240, 655360]
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/limits_that_are_only_sampled.md")
+@known_bug("limits_that_are_only_sampled")
 def test_a_sandbox_that_has_used_tmp_is_held_to_its_memory_between_two_samples(own_cluster):
     cluster = own_cluster("--workers", 1, "--partitions", 1)
     evaluate, [worker] = deploy(cluster.new_tenant(), "ordinary"), cluster.nodes("worker")
@@ -95,7 +95,7 @@ def test_a_sandbox_that_has_used_tmp_is_held_to_its_memory_between_two_samples(o
         try:
             before.release()
             eventually(lambda: after.runs or not os.path.exists(f"/proc/{pid}/root/tmp"))
-            assert not after.runs
+            symptom(after.runs, "it holds more than its memory")
         finally:
             cluster.signal(worker, SIGCONT)
 
@@ -121,9 +121,10 @@ def test_a_worker_without_root_keeps_tmp_and_memory_apart_too(own_cluster):
         assert evaluate("hold(160, 50)").error["errorType"] == "Runtime.OutOfMemory"
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/worker_taints_debians_kernel.md")
+@known_bug("worker_taints_debians_kernel")
 def test_a_worker_leaves_debians_kernel_untainted(tenant):
     skip_unless("Debian" in os.uname().version and os.geteuid() == 0, "it takes root, and Debian's kernel")
     deploy(tenant, "ordinary")
 
-    assert Path("/proc/sys/kernel/tainted").read_text() == "0\n"
+    taints, by_a_user = int(Path("/proc/sys/kernel/tainted").read_text()), 1 << 6
+    symptom(taints & by_a_user, taints)

@@ -8,7 +8,7 @@ from pathlib import Path
 from signal import SIGKILL
 
 import pytest
-from harness import eventually, run, scenes, skip_unless
+from harness import eventually, known_bug, run, scenes, skip_unless, symptom
 from harness.hostile import Function, printed
 
 pytestmark = pytest.mark.xdist_group("hostile")
@@ -133,7 +133,7 @@ def test_a_daemon_is_frozen_between_invokes(fresh):
     eventually(lambda: function.got("nothing") and times.stat().st_mtime > frozen_at)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/limits_that_are_only_sampled.md")
+@known_bug("limits_that_are_only_sampled")
 def test_a_daemon_is_frozen_as_soon_as_its_invoke_is_answered(fresh):
     function = fresh()
     function.got("start_daemon", "return")
@@ -142,14 +142,10 @@ def test_a_daemon_is_frozen_as_soon_as_its_invoke_is_answered(fresh):
         function.got("nothing")
         size = times.stat().st_size
         time.sleep(0.2)
-        assert times.stat().st_size == size
+        symptom(times.stat().st_size > size, "the daemon ran between two invokes")
 
 
 LINUX = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
-
-
-class CallsOutlastKill(Exception):
-    pass
 
 
 def was_killed(pid):
@@ -161,13 +157,7 @@ def was_killed(pid):
     return "State:\tZ" in status or any(int(mask, 16) >> (SIGKILL - 1) & 1 for mask in pending)
 
 
-# No kernel between these two has been tried.
-@pytest.mark.xfail(
-    LINUX < (7, 3),
-    raises=CallsOutlastKill,
-    strict=LINUX <= (6, 1),
-    reason="journal/bugs/long_calls_outlast_the_freeze.md",
-)
+@known_bug("long_calls_outlast_the_freeze", where=LINUX <= (6, 1))
 def test_a_sandbox_whose_system_calls_outlast_its_freeze_is_killed(fresh):
     function = fresh(MemorySize=512, Timeout=60)
     function.mark_sandbox()
@@ -197,8 +187,10 @@ def test_a_sandbox_whose_system_calls_outlast_its_freeze_is_killed(fresh):
     assert function.got("nothing")
     # It is allowed half a second. The rest is for the worker's next look, and for dying.
     assert max(before_kill, default=0) - min(before_kill, default=0) < 1.8
-    if (used := max(seconds_used, default=0) - min(seconds_used, default=0)) >= 1.8:
-        raise CallsOutlastKill(f"it used {used} s")
+    used = max(seconds_used, default=0) - min(seconds_used, default=0)
+    if used >= 1.8 and (6, 1) < LINUX < (7, 3):
+        pytest.skip("this kernel has not been tried, and its kill does not end such calls")
+    symptom(used >= 1.8, f"it used {used} s")
 
 
 @pytest.mark.parametrize("then, error", [("spin", "Sandbox.Timedout"), ("exit", "Runtime.ExitError")])

@@ -10,7 +10,7 @@ from pathlib import Path
 from signal import SIGALRM, SIGCONT, SIGSTOP
 
 import pytest
-from harness import Hold, eventually, require, run, skip_unless, zip_of
+from harness import Hold, eventually, known_bug, require, run, skip_unless, symptom, zip_of
 from harness.hostile import SOURCES
 
 pytestmark = pytest.mark.xdist_group("hostile")
@@ -77,10 +77,13 @@ def test_a_sandbox_whose_unread_bytes_pin_pages_is_killed(ask):
     assert ask("pin_pages", 12_000).error["errorType"] == "Runtime.OutOfMemory"
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/disguised_pinned_pages_pass_the_limit.md")
+@known_bug("disguised_pinned_pages_pass_the_limit")
 def test_a_sandbox_that_pins_pages_with_larger_fragments_is_killed_too(ask):
     """A packet of these is larger than its own structures, even in Linux 6.1, where those take 1,280 bytes."""
-    assert ask("pin_pages", 9000, 400, 2).error["errorType"] == "Runtime.OutOfMemory"
+    answer = ask("pin_pages", 9000, 400, 2)
+
+    symptom(answer.payload is None, "it ran to its end")
+    assert answer.error["errorType"] == "Runtime.OutOfMemory"
 
 
 def test_a_sandbox_with_a_million_byte_range_locks_is_killed(ask):
@@ -126,9 +129,12 @@ def test_locks_no_longer_count_once_their_file_is_closed(ask):
         assert ask("close_files_that_have_locks", kind).result is None
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/closed_files_locks_stay_counted.md")
+@known_bug("closed_files_locks_stay_counted")
 def test_nor_do_they_if_another_lock_always_remains_on_that_file(ask):
-    assert ask("close_files_that_have_locks", "always locked").result is None
+    refusal = ask("close_files_that_have_locks", "always locked").result
+
+    symptom(refusal == "ENOLCK", refusal)
+    assert refusal is None
 
 
 def test_a_signal_interrupts_none_of_80_000_flocks_that_do_not_wait(tenant, sandbox_kind):
@@ -145,11 +151,14 @@ def test_a_signal_does_not_interrupt_a_call_that_init_has_yet_to_take_up(ask):
     assert signalled_in(LISTEN, ask, "listen_once_released", None) == 0
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/signal_interrupts_static_programs.md")
+@known_bug("signal_interrupts_static_programs")
 @pytest.mark.parametrize("sandbox_kind", ["ordinary"], scope="module")
 def test_a_signal_interrupts_no_call_of_a_static_program_either(ask):
     """Opening the C library by its path passes by the preloaded one, as a static program does."""
-    assert signalled_in(LISTEN, ask, "listen_once_released", "/lib64/libc.so.6") == 0
+    status = signalled_in(LISTEN, ask, "listen_once_released", "/lib64/libc.so.6")
+
+    symptom(status == -1, "the call failed once it was signalled")
+    assert status == 0
 
 
 @pytest.mark.parametrize("library", [None, "/lib64/libc.so.6"], ids=["dynamic", "static"])

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import Hold, eventually, skip_unless, zip_of
+from harness import Hold, eventually, known_bug, skip_unless, symptom, zip_of
 from harness.hostile import SOURCES, from_outside
 
 LANDLOCK_CREATE_RULESET = 444
@@ -146,7 +146,7 @@ def test_a_template_that_kills_its_clones_init_is_refused_or_causes_a_function_e
         assert answer.error["errorType"] == "Runtime.ExitError"
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/clones_share_their_users_quotas.md")
+@known_bug("clones_share_their_users_quotas")
 @pytest.mark.parametrize("what", ["timers", "pipe_buffers"])
 def test_a_clone_leaves_its_sibling_some(cluster, what):
     skip_unless(os.geteuid() == 0, "without root they would be every sandbox's")
@@ -161,6 +161,7 @@ def test_a_clone_leaves_its_sibling_some(cluster, what):
         second = tenant.invoke(event={"what": what}).result
 
     skip_unless(first.result().result["is_clone"] and second["is_clone"], "one was no clone")
+    symptom(first.result().result["taken"] > 0 and second["taken"] == 0, "the first took all")
     assert second["taken"] > 0
 
 
