@@ -19,6 +19,6 @@ build without LTO, on a busy machine with cgroup v1.
 | No cgroup | 4.2, 6.3, 6.5 | 1,073, 668, 791 |
 | With it | 46, 49, 45 | 121, 116, 124 |
 
-**The lab makes none** (`LANTERNFISH_CPU_WEIGHT=0`), since its load comes from the same machine and would lose its share.
+**The lab and the tests make none** (`LANTERNFISH_CPU_WEIGHT=0`), since their clients run on the same machine and would lose their share.
 
 **Where systemd manages cgroup v2 there is none,** since a session's cgroup is not ours to divide. Each worker has a scope of its own there. The path for cgroup v2 without systemd has not been run.

@@ -5,7 +5,8 @@ import os
 from pathlib import Path
 
 import pytest
-from harness import Cluster, Hold, eventually, systemd
+from harness import Cluster, Hold, eventually, run, systemd
+from harness.guard import guard_of
 
 IS_V2 = os.path.exists("/sys/fs/cgroup/cgroup.controllers")
 
@@ -22,7 +23,8 @@ def weight_of(cgroup):
 
 
 @pytest.fixture(autouse=True)
-def may_make_cgroups():
+def may_make_cgroups(monkeypatch):
+    monkeypatch.delenv("LANTERNFISH_CPU_WEIGHT")
     if systemd.manages_cgroups() or not os.access(cpu_cgroup("self"), os.W_OK):
         pytest.skip("the cgroups here are not this user's to make")
 
@@ -40,6 +42,8 @@ def test_nodes_and_sandboxes_share_a_cgroup_that_weighs_one_program_for_each_nod
         tenant.client.invoke(FunctionName="sample", InvocationType="Event", Payload=json.dumps(hold.event))
         [pid] = eventually(lambda: hold.pids)
         assert cpu_cgroup(pid).is_relative_to(leaf.parent) and not cpu_cgroup(pid).is_relative_to(leaf)
+    if run("chrt", "--fifo", 99, "true", check=False).returncode == 0:
+        assert os.sched_getscheduler(guard_of(cluster.node("worker-0"))) == os.SCHED_FIFO
 
     cluster.kill_all("worker", "etcd")
     cluster.down()

@@ -13,6 +13,9 @@ from .tenant import Caller, Tenant
 
 BINARY = Path(os.environ.get("LANTERNFISH", ROOT / "target/release/lanternfish"))
 
+# Ten clusters of eighteen programs' weight each could starve the tests' own clients and servers.
+os.environ.setdefault("LANTERNFISH_CPU_WEIGHT", "0")
+
 # Those that the running test has made on the shared cluster.
 SHARED_TENANTS = []
 
