@@ -314,6 +314,26 @@ def test_a_deploy_outlasts_a_bad_moment_of_any_step(part, status, tenant, regist
     deploy(tenant, with_tokens(serve, registry, rule=rule) + "/static:1")
 
 
+@pytest.mark.parametrize("status", [404, 500, 501])
+def test_a_registry_need_not_answer_its_greeting(status, tenant, registry, serve):
+    push_static(registry, "static:1")
+
+    url = with_tokens(serve, registry, rule=lambda request: request.path == "/v2/" and (status, {}, b""))
+
+    deploy(tenant, f"{url}/static:1")
+
+
+def test_a_token_server_may_hang_up_once(tenant, registry, serve):
+    push_static(registry, "static:1")
+    calls = itertools.count()
+
+    def hang_up(request):
+        if "/token" in request.path and next(calls) == 0:
+            raise ConnectionAbortedError
+
+    deploy(tenant, with_tokens(serve, registry, rule=hang_up) + "/static:1")
+
+
 def test_a_challenge_is_followed_at_any_call_and_whenever_a_token_has_expired(tenant, registry, serve):
     push_static(registry, "static:1")
     used = {None}

@@ -12,6 +12,9 @@ a tag, and then the pull begins again. A challenge is followed once at any call,
 **Rejected:** Keeping the library, and only logging in ourselves. It hides a later challenge's header, and takes no TLS settings, which [a self-signed certificate](trusted_self_signed_server_is_refused.md) needs.
 We already worked round its panic on a malformed token. So digests are now ours to check, and have tests of their own.
 
-**Test:** `test_a_deploy_outlasts_a_bad_moment_of_any_step` and the three after it, in `tests/test_container_images.py`.
+**A gap in that fix,** found by a model testing it: a registry whose `/v2/` always answers 501 had worked, and was now "unavailable". That call only looks for a challenge, so any answer will do.
+A server that hangs up is now also tried once more.
+
+**Test:** `test_a_deploy_outlasts_a_bad_moment_of_any_step` and the five after it, in `tests/test_container_images.py`.
 
 **Cost:** About as much code as the workarounds took, and four dependencies fewer.

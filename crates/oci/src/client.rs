@@ -80,7 +80,7 @@ impl Client {
         })
     }
 
-    /// Most registries challenge here, and some then hide an image from a caller that has no token.
+    /// Most registries challenge here, and some then hide an image from a caller that has no token. Any other answer will do.
     pub async fn greet(&self) -> Result<()> {
         match self.challenge_in(&send(|| self.http.get(self.base.clone())).await?) {
             // A scope here is only an example.
@@ -152,29 +152,41 @@ fn authorized(request: RequestBuilder, authorization: Option<HeaderValue>) -> Re
     authorization.into_iter().fold(request, |request, it| request.header(AUTHORIZATION, it))
 }
 
-/// Fails as [`Unavailable`] if the server keeps asking for another try.
+/// Tries again if the server asks for that, or hangs up. The last answer is given whatever its status.
 async fn send(request: impl Fn() -> RequestBuilder) -> Result<Response> {
     let mut delays = RETRY_DELAYS.into_iter();
     loop {
-        // A redirect's URL may be a credential.
-        let answer = request().send().await.map_err(reqwest::Error::without_url)?;
-        if !matches!(answer.status().as_u16(), 408 | 429 | 500..) {
-            return Ok(answer);
-        }
-        match delays.next() {
+        let answer = request().send().await;
+        let may_pass = match &answer {
+            Ok(answer) => asks_for_retry(answer.status()),
+            // Only once, since the proxy's refusal of an address looks the same.
+            Err(error) => {
+                error.is_request()
+                    && !error.is_connect()
+                    && !error.is_timeout()
+                    && delays.len() == RETRY_DELAYS.len()
+            }
+        };
+        match delays.next().filter(|_| may_pass) {
             Some(delay) => tokio::time::sleep(delay).await,
-            None => return Err(anyhow!(describe(answer).await).context(Unavailable)),
+            // A redirect's URL may be a credential.
+            None => return Ok(answer.map_err(reqwest::Error::without_url)?),
         }
     }
+}
+
+fn asks_for_retry(status: StatusCode) -> bool {
+    matches!(status.as_u16(), 408 | 429 | 500 | 502..)
 }
 
 async fn successful(answer: Response) -> Result<Response> {
     match answer.status() {
         StatusCode::OK => Ok(answer),
         StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => {
-            Err(Denied(format!("the registry wants a login, or has refused it: {}", describe(answer).await))
-                .into())
+            let cause = format!("the registry wants a login, or has refused it: {}", describe(answer).await);
+            Err(Denied(cause).into())
         }
+        status if asks_for_retry(status) => Err(anyhow!(describe(answer).await).context(Unavailable)),
         _ => Err(anyhow!(describe(answer).await)),
     }
 }

@@ -268,9 +268,9 @@ impl Driver {
         // The client sees only that the proxy has hung up.
         result.map_err(|error| {
             let error = match (self.proxy.as_ref().and_then(|it| it.take_failure()), error.into()) {
+                (_, error) if !is_transient(&error) => error,
                 (Some(failure), _) => failure,
-                (None, error) if is_transient(&error) => error.context(Unavailable),
-                (None, error) => error,
+                (None, error) => error.context(Unavailable),
             };
             self.was_unavailable.set(error.is::<Unavailable>());
             error
