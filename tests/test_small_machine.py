@@ -291,8 +291,8 @@ def test_a_handlers_own_error_stands_though_it_has_waited_for_memory(small_machi
     assert run.result().error["errorType"] == "AttributeError", run.result().error
 
 
-@pytest.mark.parametrize("hogs_mb", [[600], [320, 320]], ids=["one hog", "two"])
-def test_a_small_tenants_own_error_stands_though_it_has_waited_for_a_hogs_memory(small_machine, hogs_mb):
+@pytest.mark.parametrize("hogs_mb, mb", [([600], 190), ([320, 320], 60)], ids=["one hog", "two"])
+def test_a_neighbours_own_error_stands_though_it_has_waited_for_a_hogs_memory(small_machine, hogs_mb, mb):
     cluster = small_machine(800)
     shop = tenant_in(cluster)
 
@@ -303,13 +303,13 @@ def test_a_small_tenants_own_error_stands_though_it_has_waited_for_a_hogs_memory
             return True
         sandbox = Path("/sys/fs/cgroup/memory" + paths["memory"])
         tenant = next(it for it in sandbox.parents if it.parent.name.startswith("lanternfish-"))
-        return int((tenant / "memory.limit_in_bytes").read_text()) > 90 << 20
+        return int((tenant / "memory.limit_in_bytes").read_text()) > (mb + 30) << 20
 
     with ThreadPoolExecutor() as pool, Hold() as full, Hold() as hold:
-        for count, mb in enumerate(hogs_mb):
-            pool.submit(tenant_in(cluster).invoke, event=full.event | {"mb": mb, "pause": 0.02})
+        for count, hog_mb in enumerate(hogs_mb):
+            pool.submit(tenant_in(cluster).invoke, event=full.event | {"mb": hog_mb, "pause": 0.02})
             eventually(lambda count=count: full.runs > count)
-        run = pool.submit(shop.invoke, event=hold.event | {"then": {"mb": 60, "then": "no dict"}})
+        run = pool.submit(shop.invoke, event=hold.event | {"then": {"mb": mb, "then": "no dict"}})
         [pid] = eventually(lambda: hold.pids)
         eventually(lambda: is_lent_enough(pid))
         hold.release()

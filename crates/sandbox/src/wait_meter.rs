@@ -76,7 +76,7 @@ fn visit(
     }
     let (run, now, tenant) = (*sandbox.run_times(), linux::now(), sandbox.tenant());
     if gauge.run.began != run.began {
-        *gauge = Gauge { run, ..Gauge::default() };
+        *gauge = gauge.next(run);
     }
     let lacks_memory = tenant.has_waited_for_memory_since(now.saturating_sub(ROUND));
     if !gauge.is_due(lacks_memory, now) {
@@ -124,6 +124,8 @@ enum State {
 #[derive(Default)]
 struct Gauge {
     run: RunTimes,
+    /// The sandbox's last run waited, so this one is watched from its beginning.
+    follows_wait: bool,
     last: Option<Look>,
     first_at: Option<Duration>,
     /// The first look of the current stretch, and the wait for a core before it.
@@ -131,15 +133,25 @@ struct Gauge {
 }
 
 impl Gauge {
+    fn next(&self, run: RunTimes) -> Self {
+        Self { run, follows_wait: !self.run.waits.for_core.is_zero(), ..Self::default() }
+    }
+
+    fn seems_to_wait(&self) -> bool {
+        self.last.map_or(self.follows_wait, |look| look.state != State::Asleep)
+    }
+
     fn is_due(&self, lacks_memory: bool, now: Duration) -> bool {
-        let seems_to_wait = lacks_memory || self.last.is_some_and(|look| look.state != State::Asleep);
         let interval = (self.run.allowed / LOOKS_PER_TIMEOUT).clamp(ROUND, MAX_INTERVAL);
-        seems_to_wait || now >= self.last.map_or(self.run.began, |look| look.at) + interval
+        lacks_memory
+            || self.seems_to_wait()
+            || now >= self.last.map_or(self.run.began, |look| look.at) + interval
     }
 
     /// Reading each thread's state is dear, and most runs that use no CPU are asleep. But one may have had no turn at all.
     fn may_be_runnable(&self, cpu: Duration, now: Duration) -> bool {
-        self.last.is_some_and(|last| last.cpu < cpu || last.state != State::Asleep)
+        self.seems_to_wait()
+            || self.last.is_some_and(|last| last.cpu < cpu)
             || now >= self.run.began + self.run.allowed / 4
     }
 
@@ -212,6 +224,15 @@ mod tests {
         assert_eq!(waited_ms(1.0, |_| Some(1.0)), 0);
         assert_eq!(waited_ms(0.0, |_| Some(0.15)), 0);
         assert_eq!(waited_ms(1.0, |ms| (ms % 10 == 0).then_some(1.0)), 0, "it polls");
+    }
+
+    #[test]
+    fn only_a_run_that_follows_one_that_waited_is_looked_at_early() {
+        let (run, soon) = (RunTimes { allowed: Duration::from_secs(3), ..RunTimes::default() }, ROUND / 2);
+        let mut last = Gauge::default();
+        assert!(!last.next(run).is_due(false, soon));
+        last.run.waits.for_core = ROUND;
+        assert!(last.next(run).is_due(false, soon) && last.next(run).may_be_runnable(Duration::ZERO, soon));
     }
 
     #[test]
