@@ -94,11 +94,12 @@ def test_a_timeout_that_was_a_wait_for_a_core_is_neither_blamed_nor_billed(clust
     eventually(lambda: "Billed Duration: 0 ms" in tenant.cli("logs", "sample", "--reports").stdout)
 
 
-def test_nor_does_it_use_up_an_attempt_of_an_event(cluster):
+@pytest.mark.parametrize("work", [{"cpu": 1}, {"sleep": 5, "cpu": 0.5}], ids=["at once", "after a sleep"])
+def test_nor_does_it_use_up_an_attempt_of_an_event(cluster, work):
     tenant = deploy(cluster, Timeout=8)
 
     with starved(tenant):
-        event = send(tenant, {"cpu": 1}, "sample")
+        event = send(tenant, work, "sample")
         attempts = 'lanternfish_event_attempts_total{result="(?:interrupted|dead)"'
         eventually(lambda: cluster.metric("dispatcher", attempts))
 

@@ -177,9 +177,9 @@ impl Evidence {
             Some("Its time ran out after its start was held up by the platform")
         } else if self.waits.for_memory > ordinary {
             Some(NO_MORE_MEMORY)
-        } else if self.waits.total() > ordinary.max(self.allowed / 2) {
-            // Cores are shared, so some wait for one is part of any run.
-            Some("Its time ran out while it mostly waited for a core")
+        } else if self.waits.total() > ordinary.max(self.allowed / 10) {
+            // Cores are shared, so some wait for one is part of any run. It may have needed only the time that it lost.
+            Some("Its time ran out after it had waited for a core")
         } else {
             None
         }

@@ -116,8 +116,8 @@ fn a_timeout_is_excused_by_more_than_an_ordinary_delay() {
         (Evidence { late_by: ms(201), ..overran() }, UNKNOWN, 0),
         (Evidence { waits: for_memory(200), ..overran() }, TIMED_OUT, 3000),
         (Evidence { waits: for_memory(201), ..overran() }, UNKNOWN, 0),
-        (Evidence { waits: for_core(1500), ..overran() }, TIMED_OUT, 1500),
-        (Evidence { waits: for_core(1501), ..overran() }, UNKNOWN, 0),
+        (Evidence { waits: for_core(300), ..overran() }, TIMED_OUT, 2700),
+        (Evidence { waits: for_core(301), ..overran() }, UNKNOWN, 0),
         (Evidence { held_up: ms(1000), ..long() }, TIMED_OUT, 3000),
         (Evidence { held_up: ms(1001), ..long() }, UNKNOWN, 0),
     ]);
