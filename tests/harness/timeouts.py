@@ -1,10 +1,12 @@
 """For tests that demand a timeout.
 
 If a node stalls, the true answer to a run that overran may be `OutcomeUnknown`. The scene is then set again, but only if a stall that
-explains this very answer was seen from outside. Any other answer is the test's to judge.
+explains this very answer was seen from outside. So it is if other tests' sandboxes were seen to crowd its worker. Any other answer is the test's to judge.
 """
 
 import json
+import os
+import re
 import subprocess
 import sys
 import time
@@ -22,6 +24,8 @@ MIN_GUARDS_S = 0.09
 MARGIN_S = 0.02
 # Those two trips lie this near to the call's two ends.
 MOMENT_S = 0.15
+# A wait for a core is the platform's fault while a worker's sandboxes use this part of its cores.
+CROWDED_ABOVE = 0.25
 
 
 def scenes(cluster, needs_platform=False):
@@ -49,6 +53,7 @@ class Scene:
         command = [sys.executable, "-IS", WATCH, json.dumps(threads_of(self.cluster))]
         with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as watch:
             watch.stdout.readline()
+            used_before = {it: cpu_seconds(it) for it in sandboxes_cgroups(self.cluster)}
             began, refusal = time.monotonic(), None
             try:
                 result = call(*arguments, **options)
@@ -57,6 +62,11 @@ class Scene:
             ended = time.monotonic()
             stalls = json.loads(watch.communicate()[0])
         self.spoiled_by = explanation(str(result), stalls, began, ended, self.needs_platform)
+        if "it had waited for a core" in str(result):
+            used = max((cpu_seconds(it) - before for it, before in used_before.items()), default=0)
+            cores = len(os.sched_getaffinity(0)) / len(self.cluster.nodes("worker"))
+            if used >= (ended - began) * cores * CROWDED_ABOVE:
+                self.spoiled_by = f"a worker's sandboxes used {used:.1f} s of CPU"
         if refusal and not self.spoiled_by:
             raise refusal
         if not self.spoiled_by:
@@ -122,6 +132,28 @@ def threads_of(cluster):
         "worker": loops("worker"),
         "warden": named("warden", cluster.nodes("worker")),
     }
+
+
+def sandboxes_cgroups(cluster):
+    """One for each worker. Its spares are always in it."""
+
+    def beneath(pid):
+        if found := re.search(
+            r"^0::(.*/lanternfish-\w{16}-\w{8})/", text_of(Path(f"/proc/{pid}/cgroup")), re.M
+        ):
+            return found[1]
+        children = (
+            child for file in Path(f"/proc/{pid}/task").glob("*/children") for child in text_of(file).split()
+        )
+        return next(filter(None, map(beneath, children)), None)
+
+    mount = "/sys/fs/cgroup/unified" if os.path.exists("/sys/fs/cgroup/unified") else "/sys/fs/cgroup"
+    return [Path(mount + path) for node in cluster.nodes("worker") if (path := beneath(node["pid"]))]
+
+
+def cpu_seconds(cgroup):
+    used = re.search(r"usage_usec (\d+)", text_of(cgroup / "cpu.stat"))
+    return int(used[1]) / 1e6 if used else 0
 
 
 def text_of(file):
