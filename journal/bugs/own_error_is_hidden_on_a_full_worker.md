@@ -1,6 +1,6 @@
 # On a full worker with cgroup v1, a handler's own error becomes `OutcomeUnknown`
 
-Open for cgroup v1.
+Open for cgroup v1, where a tenant meets its hard limit: beyond its share, or on a worker that only small tenants have filled.
 
 **Found by:** a model checking its record of clients' requests against the promises.
 
@@ -11,6 +11,13 @@ Open for cgroup v1.
 **Tried:** Believing the handler's error, as with v2. The test below then passed, but in `test_a_system_call_that_is_refused_before_the_worker_looks_is_not_the_handlers_error` a refused write became the function's `OSError`. That costs an event an attempt for the platform's fault, and so can lose it. An extra run loses nothing.
 
 **Why nothing tells them apart:** The kernel counts a refusal only in the tenant's cgroup, and the same count rises for a page fault that merely waited. The error's text proves nothing, since a handler or its library may catch `ENOMEM` and throw its own.
-[Credit](../memory-grants.md#credit-for-cgroup-v1) makes it rare for a tenant within its share.
 
-**Test:** `test_a_handlers_own_error_stands_though_it_has_waited_for_memory`, expected to fail with cgroup v1.
+**Fixed beside a large tenant.** We had written that [credit](../memory-grants.md#credit-for-cgroup-v1) made this rare within a share. That was wrong: beside a hog, 50 to 60 of 75 small tenants' events ran again after throwing.
+
+| Change | Ran again, of 75 |
+|---|---|
+| A wait on credit refuses nothing, so only the kernel's count of refusals hides an error | 1 |
+| Memory is [taken back at once](neighbours_init_starves_for_memory.md), and a small tenant has credit beside any large one | 1, 1 |
+| An idle tenant has 16 MB of credit. It had 1 MB of slack, and met its limit as it woke | 0, 0 |
+
+**Test:** `test_a_handlers_own_error_stands_though_it_has_waited_for_memory`, expected to fail with cgroup v1. `test_a_neighbours_own_error_stands_though_it_has_waited_for_a_hogs_memory` has what is fixed.

@@ -48,4 +48,4 @@ As many failed. The flood connects again at once, so the thread still reads and 
 **The roofline.** A core serves about 27,000 HTTP/1.1 invokes a second, and 19,000 when its connections have left the cache. A refusal makes the same calls on the client's socket. So 17,500 busy connections with a timeout of 1 s
 need most of a thread for refusals alone. Only fewer connections for each tenant would leave room, and a sale over HTTP/1.1 needs them.
 
-**Test:** `test_refusing_a_tenant_on_all_the_connections_that_it_may_have_fails_no_neighbour`, expected to fail. With a tenth of a core, which is to scale, it showed the bug in four runs of six. With a fortieth it always does, but that stands for a core four times as slow, so only the first can judge a fix.
+**Test:** `test_refusing_a_tenant_on_all_the_connections_that_it_may_have_fails_no_neighbour`, expected to fail. With a tenth of a core, which is to scale, it showed the bug in four runs of six. With a fortieth it always does, but that stands for a core four times as slow, so only the first can judge a fix. The test has only the fortieth, since a mark that is not strict can never fail: change `SLOW_CORE` to try one.

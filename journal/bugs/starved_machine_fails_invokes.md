@@ -17,9 +17,9 @@ Nothing was lost, and no result was wrong.
 
 **Fix:** A run needs CPU to succeed, and [a front-end needs it to answer](stopped_frontend_answers_late.md), so those have none. No other cause was found, but only one node was starved at a time, and no fault or change of configuration was going on.
 
-**On a worker that is also out of memory,** a model that checked clients' records saw two more things, at loads of 65 and 100 and with a hog in a worker's cgroup of 800 MB. Neither was repeated or traced, and no fix was attempted.
+**On a worker that is also out of memory,** a model that checked clients' records saw two more things, at loads of 65 and 100 and with a hog in a worker's cgroup of 800 MB.
 
-- Six invokes whose inits take milliseconds got `Sandbox.Timedout`, and were billed for their whole wait. An init is excused for a late arrival and for its worker's stalls, but not for a wait for memory or a core.
+- Six invokes whose inits take milliseconds got `Sandbox.Timedout`, and were billed for their whole wait. [That is fixed](neighbours_init_starves_for_memory.md).
 - One handler finished 3.6 s after its deadline, where P13 allows 2 s. The guard shares that cgroup, and forks in order to kill, so it may have waited for memory. [That is fixed](handler_outlives_timeout_on_full_machine.md).
 
-**Test:** `test_a_starved_worker_fails_no_invoke` and `test_a_front_end_that_is_stopped_answers_within_the_timeout` in `tests/test_known_issues.py`, both expected to fail.
+**Test:** `test_a_front_end_that_is_stopped_answers_within_the_timeout`, expected to fail. `tests/test_withheld_time.py` holds a starved worker to what it can do, which is to blame and bill nobody.
