@@ -22,7 +22,7 @@ from harness import (
     zip_of,
 )
 from harness.events import json_lines
-from harness.links import secured
+from harness.links import PROTOCOL, secured
 
 PYTHON = """
 import json, os, urllib.request
@@ -218,7 +218,7 @@ def test_a_certificate_alone_lets_no_node_invoke_for_a_tenant(cluster, tenant, r
     greeting = json.dumps(caller | {"role": "", "has_created_role": False}).encode()
 
     heard = b""
-    with secured(connection, cluster.credentials(role), "lanternfish/10") as link:
+    with secured(connection, cluster.credentials(role), PROTOCOL) as link:
         try:
             link.sendall(struct.pack(">H", len(greeting)) + greeting)
             link.sendall(

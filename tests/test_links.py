@@ -8,7 +8,7 @@ from contextlib import suppress
 
 import pytest
 from harness import Caller, eventually, run
-from harness.links import Nats, dial, secured
+from harness.links import PROTOCOL, Nats, dial, secured
 
 KEYS = "/lanternfish/v1/keys"
 HTTP2_GREETING = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0"
@@ -42,7 +42,7 @@ def callers(cluster, tmp_path):
     ],
 )
 def test_a_node_admits_only_the_roles_that_have_business_with_it(cluster, callers, role, expected):
-    admitted = {who for who in callers if is_answered(dial(cluster, role), callers[who], "lanternfish/10")}
+    admitted = {who for who in callers if is_answered(dial(cluster, role), callers[who], PROTOCOL)}
     assert admitted == expected
 
 
@@ -56,7 +56,7 @@ def test_only_a_front_end_may_tell_a_worker_where_to_send_its_functions_calls(cl
 
     def is_pinged_after(role, *messages):
         with suppress(ssl.SSLError, ConnectionError):
-            with secured(dial(cluster, "worker"), cluster.credentials(role), "lanternfish/10") as link:
+            with secured(dial(cluster, "worker"), cluster.credentials(role), PROTOCOL) as link:
                 link.recv(1)
                 link.sendall(b"".join((len(it) << 2).to_bytes(4, "little") + it for it in (*messages, ping)))
                 stream = link.makefile("rb")
@@ -151,7 +151,7 @@ def test_a_front_end_that_has_not_heard_of_a_revocation_lets_no_new_key_be_made(
     spare_operator = Caller(cluster, cluster.operator.http("POST", KEYS).json())
 
     def make_key(principal, key):
-        link = secured(dial(cluster, "control"), cluster.credentials("frontend"), "lanternfish/10")
+        link = secured(dial(cluster, "control"), cluster.credentials("frontend"), PROTOCOL)
         assert link.recv(1) == b"+"
         control = http.client.HTTPConnection("control")
         control.sock = link

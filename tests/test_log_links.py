@@ -4,14 +4,14 @@ import struct
 import time
 
 from harness.events import json_lines
-from harness.links import dial, secured
+from harness.links import PROTOCOL, dial, secured
 from harness.stores import varint
 
 STORED, PAGE = 0, 1
 
 
 def linked(cluster, role):
-    link = secured(dial(cluster, "control"), cluster.credentials(role), "lanternfish/10")
+    link = secured(dial(cluster, "control"), cluster.credentials(role), PROTOCOL)
     assert link.recv(1) == b"+"
     return link
 
@@ -28,7 +28,7 @@ def ask(cluster, role, request):
 
 
 def test_a_worker_can_neither_read_a_log_nor_call_the_api(cluster):
-    read = b"\x01\x07\x06sample" + bytes(11)
+    read = b"\x01\x07\x06sample" + bytes(20)
     assert [ask(cluster, role, read) for role in ("control", "worker")] == [PAGE, None]
 
     call = b"GET /lanternfish/v1/status HTTP/1.1\r\nx-lanternfish-principal: operator\r\nconnection: close\r\n\r\n"

@@ -8,7 +8,7 @@ import zipfile
 import pytest
 from harness import eventually, run, zip_of
 from harness.bucket import stored_zips
-from harness.links import Nats, dial, secured
+from harness.links import PROTOCOL, Nats, dial, secured
 
 pytestmark = pytest.mark.xdist_group("stolen_worker")
 
@@ -49,7 +49,7 @@ def test_code_from_a_peer_is_sealed_too(cluster, stolen, tenant):
     names = {file.name for file in stored_zips(cluster) - before}
 
     def ask_peer(name):
-        with secured(dial(cluster, "worker", index=1), stolen, "lanternfish/10") as peer:
+        with secured(dial(cluster, "worker", index=1), stolen, PROTOCOL) as peer:
             assert peer.recv(1) == b"+"
             peer.sendall(struct.pack(">QQQ", int(account), len(CODE), 0) + bytes.fromhex(name))
             return peer.makefile("rb").read()

@@ -10,7 +10,7 @@ import pytest
 
 from ..node import run
 
-PROTOCOL = "lanternfish/10"
+PROTOCOL = "lanternfish/11"
 HTTP2 = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0"
 SECRET = "eleven herbs"
 

@@ -4,6 +4,9 @@ import json
 import socket
 import ssl
 
+# The oldest that nodes speak.
+PROTOCOL = "lanternfish/11"
+
 
 def dial(cluster, role, port="address", index=0):
     nodes = json.loads((cluster.dir / "topology.json").read_text())["nodes"]

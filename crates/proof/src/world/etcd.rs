@@ -24,7 +24,7 @@ pub struct Etcd {
 impl Default for Etcd {
     fn default() -> Self {
         // Every rule is in force.
-        let catalog = Arc::new(Catalog::default());
+        let catalog = Arc::new(Catalog { version: model::Release::current().protocol, ..Catalog::default() });
         Self { catalog, writes: BTreeMap::new(), watches: BTreeMap::new(), deaf: BTreeMap::new() }
     }
 }
