@@ -20,12 +20,19 @@ pub enum Fault {
     Delay,
     /// The call succeeds, and takes effect again later.
     Repeat,
+    /// The call succeeds after this long.
+    Latency(Duration),
 }
 
 /// Is given the name of each call's operation, such as `put`.
 pub(crate) type Schedule = Arc<dyn Fn(&str) -> Option<Fault> + Send + Sync>;
 
 impl Bucket {
+    /// Each call that is given a [`Fault`] stays on its caller's thread, as a paused clock needs.
+    pub fn in_memory() -> Self {
+        Self::new(Arc::new([Arc::new(object_store::memory::InMemory::new()) as _]), None, "memory".into())
+    }
+
     pub fn with_faults(self, schedule: impl Fn(&str) -> Option<Fault> + Send + Sync + 'static) -> Self {
         Self { faults: Some(Arc::new(schedule)), ..self }
     }
@@ -51,6 +58,10 @@ impl Fault {
             Self::Refuse | Self::LandLate => injected,
             Self::LoseAnswer => attempt().await.and(injected),
             Self::Repeat => attempt().await,
+            Self::Latency(time) => {
+                sleep(time).await;
+                attempt().await
+            }
             Self::Delay => {
                 sleep(DELAY).await;
                 attempt().await

@@ -13,8 +13,10 @@ use bucket::damage::report_if_corrupt;
 use bytes::Bytes;
 use catalog::seal::Seal;
 use futures::{StreamExt, TryStreamExt, stream};
+use rand::prelude::*;
 use tokio::time::sleep;
 
+use crate::luck;
 use crate::manifest::{Entry, Ledger, Manifest};
 use crate::row::{self, Resolution, Row, Shard};
 use crate::store::{Folder, Snapshot, Store};
@@ -73,7 +75,7 @@ impl Round {
     pub async fn begin(store: &Arc<Store>, shard: Shard) -> Result<Self> {
         let (now, last) = ((store.clock)(), store.epochs(shard, Folder::Claims).await?.pop_last());
         let step = now.max((last.unwrap_or(0) >> TIE_BREAK_BITS) + 1);
-        let epoch = step << TIE_BREAK_BITS | rand::random_range(0..1 << TIE_BREAK_BITS);
+        let epoch = step << TIE_BREAK_BITS | luck::rng().random_range(0..1 << TIE_BREAK_BITS);
         store.bucket.put(&Folder::Claims.key(shard, epoch), Bytes::new()).await?;
         let parent = store.snapshot(shard).await?;
         ensure!(parent.epoch < epoch, "another node has compacted shard {} meanwhile", shard.index());

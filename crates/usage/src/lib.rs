@@ -8,13 +8,16 @@
 mod backup;
 mod compaction;
 mod counts;
+mod environment;
 mod intake;
 mod lineage;
+mod luck;
 mod manifest;
 mod messages;
 mod outbox;
 mod parts;
 mod reader;
+mod receiving;
 mod reconciliation;
 mod recorder;
 mod replica;

@@ -5,13 +5,14 @@ use std::path::PathBuf;
 use tokio::time::Instant;
 use wire::report_failure;
 
+use crate::environment::Environment;
 use crate::messages::Shipment;
 use crate::reconciliation::Posting;
-use crate::recorder;
 use crate::spool::{self, Numbering, Unsent};
 use crate::tuning::REPORT_INTERVAL;
 
-pub struct Outbox {
+pub struct Outbox<'a, E> {
+    pub environment: &'a E,
     pub unsent: Unsent,
     pub numbering: Numbering,
     pub path: PathBuf,
@@ -23,12 +24,13 @@ pub struct Outbox {
     sealed_at: Instant,
 }
 
-impl Outbox {
-    pub fn open(path: PathBuf) -> Self {
+impl<'a, E: Environment> Outbox<'a, E> {
+    pub fn open(environment: &'a E, path: PathBuf) -> Self {
         let unsent = Unsent::read(&path).inspect_err(|error| report_failure("store_usage", "disk", error));
         _ = spool::reserve_room(&path).inspect_err(|error| report_failure("store_usage", "disk", error));
         let (unsent, is_on_disk) = (unsent.unwrap_or_default(), path.exists());
         Self {
+            environment,
             unsent,
             numbering: Numbering::random(),
             path,
@@ -39,21 +41,29 @@ impl Outbox {
     }
 
     pub fn collect(&mut self) {
-        let rows = recorder::take_all();
+        let rows = self.environment.take_counts();
         self.has_news |= !rows.is_empty();
         rows.into_iter().for_each(|(row, proof)| self.unsent.add(row, proof));
         metrics::gauge!("lanternfish_usage_unsent_rows").set(self.unsent.rows() as f64);
-        if self.numbering.open_debit.as_ref().is_some_and(|debit| debit.minute / 60 != now() / 60) {
-            self.replace_debit(Some(Posting::for_node(now())));
+        if self.numbering.open_debit.as_ref().is_some_and(|debit| debit.minute / 60 != self.now() / 60) {
+            self.renew_debit();
         }
     }
 
-    pub fn replace_debit(&mut self, next: Option<Posting>) {
-        self.unsent.replace_debit(&mut self.numbering, next);
+    /// Credits the open debit, if there is one, and makes the next.
+    pub fn renew_debit(&mut self) {
+        let next = Posting::for_node(self.now());
+        self.unsent.replace_debit(&mut self.numbering, Some(next));
+    }
+
+    /// For a node that stops.
+    pub fn credit_debit(&mut self) {
+        self.unsent.replace_debit(&mut self.numbering, None);
     }
 
     pub fn next_shipment(&mut self) -> Option<Shipment> {
-        if self.unsent.seal(&mut self.numbering, now()) {
+        let now = self.now();
+        if self.unsent.seal(&mut self.numbering, now) {
             self.sealed_at = Instant::now();
         }
         // Otherwise the next life would send the same rows again, under other IDs.
@@ -86,8 +96,8 @@ impl Outbox {
         self.is_on_disk = saved.is_err() || !self.unsent.is_empty();
         saved.inspect_err(|error| report_failure("store_usage", "disk", error)).is_ok()
     }
-}
 
-pub fn now() -> u64 {
-    wire::unix_ms() / 1000
+    fn now(&self) -> u64 {
+        self.environment.unix_ms() / 1000
+    }
 }

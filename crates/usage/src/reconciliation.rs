@@ -12,11 +12,13 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
+use rand::prelude::*;
 use rangemap::RangeSet;
 use smol_str::{SmolStr, ToSmolStr};
 
 use crate::Periods;
 use crate::counts::Counts;
+use crate::luck;
 use crate::reader::{Selection, plan};
 use crate::row::{Resolution, Row, Series, Shard};
 use crate::store::Store;
@@ -42,7 +44,7 @@ impl Posting {
     }
 
     fn new(account: SmolStr, now: u64) -> Self {
-        Self { account, minute: Resolution::Minute.floor(now), amount: rand::random_range(1..1 << 32) }
+        Self { account, minute: Resolution::Minute.floor(now), amount: luck::rng().random_range(1..1 << 32) }
     }
 
     pub fn debit(&self, kept_in: Shard) -> Row {

@@ -8,45 +8,48 @@ use bytes::Bytes;
 use model::{NodeConfig, Role};
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, timeout};
-use wire::Identity;
+use wire::Purpose;
 
+use crate::environment::Environment;
+use crate::luck;
 use crate::messages::{Replicated, Replication, Serials};
 use crate::outbox::Outbox;
-use crate::reporter::LIMITS;
 use crate::table::encode;
 use crate::tuning::*;
 
 pub struct Replicator {
-    identity: Identity,
     /// In order of preference.
     controls: Vec<(Distance, SocketAddr)>,
 }
 
 /// A replica that is further from its worker survives more faults.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Distance {
+pub enum Distance {
     OtherZone,
     OtherMachine,
     SameMachine,
 }
 
 impl Replicator {
-    pub fn new(config: &NodeConfig) -> Result<Self> {
+    pub fn for_worker(config: &NodeConfig) -> Self {
         let distance = |node: &model::Node| match node {
             _ if node.zone != config.node.zone => Distance::OtherZone,
             _ if node.machine != config.node.machine => Distance::OtherMachine,
             _ => Distance::SameMachine,
         };
         let controls = config.topology.with_role(Role::Control);
-        let mut controls = Vec::from_iter(controls.map(|node| (distance(node), node.address)));
-        controls.shuffle(&mut rand::rng());
+        Self::new(controls.map(|node| (distance(node), node.address)).collect())
+    }
+
+    pub fn new(mut controls: Vec<(Distance, SocketAddr)>) -> Self {
+        controls.shuffle(&mut luck::rng());
         controls.sort_by_key(|(distance, _)| *distance);
-        Ok(Self { identity: Identity::load(config)?, controls })
+        Self { controls }
     }
 
     /// Runs until it is dropped.
-    pub async fn run(self, outbox: &RefCell<Outbox>) {
-        while wire::cluster_version() < REPLICAS_SINCE {
+    pub async fn run(self, outbox: &RefCell<Outbox<'_, impl Environment>>) {
+        while outbox.borrow().environment.cluster_version() < REPLICAS_SINCE {
             sleep(REPLICATION_INTERVAL).await;
         }
         loop {
@@ -66,19 +69,20 @@ impl Replicator {
     /// Returns when the link fails, or else at `until`.
     async fn replicate(
         &self,
-        outbox: &RefCell<Outbox>,
+        outbox: &RefCell<Outbox<'_, impl Environment>>,
         address: SocketAddr,
         until: Option<Instant>,
     ) -> Result<()> {
-        let stream = wire::connect_for_usage_replica(&self.identity, address).await?;
-        let (sender, mut receiver) = wire::link::<Replication, Replicated>(stream, LIMITS);
+        let environment = outbox.borrow().environment;
+        let (sender, mut receiver) =
+            environment.dial::<Replication, Replicated>(address, Purpose::UsageReplica).await?;
         let (mut through, mut last_stored_until, mut held_bytes) = (Serials::default(), None, 0);
         while until.is_none_or(|until| Instant::now() < until) {
             // Listening meanwhile notices the link's end while the worker is idle.
             if let Ok(unasked) = timeout(REPLICATION_INTERVAL, receiver.recv()).await {
                 unasked?;
             }
-            let began_s = wire::unix_ms() as f64 / 1000.0;
+            let began_s = environment.unix_ms() as f64 / 1000.0;
             let (batches, stored_until, is_complete) = {
                 let outbox = &mut *outbox.borrow_mut();
                 outbox.collect();

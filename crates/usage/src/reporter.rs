@@ -2,26 +2,27 @@
 
 use std::cell::RefCell;
 use std::net::SocketAddr;
+use std::path::Path;
 use std::sync::LazyLock;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use model::{NodeConfig, Role};
+use rand::prelude::*;
 use tokio::sync::{oneshot, watch};
-use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
-use wire::{Identity, Limits, Receiver, Sender, report_failure};
+use wire::{Identity, Purpose, Receiver, Sender, report_failure};
 
+use crate::environment::{Environment, Process};
+use crate::luck;
 use crate::messages::{Receipt, Shipment};
-use crate::outbox::{Outbox, now};
-use crate::reconciliation::Posting;
+use crate::outbox::Outbox;
 use crate::recorder;
 use crate::replicator::Replicator;
 use crate::spool;
 use crate::tuning::*;
 
 const SPOOL_FILE: &str = "unsent-counts";
-pub const LIMITS: Limits = Limits { max_buffered_bytes: LINK_BYTES, silence: LINK_SILENCE };
 
 static IS_HURRIED: LazyLock<watch::Sender<bool>> = LazyLock::new(watch::Sender::default);
 
@@ -46,15 +47,15 @@ pub struct Reporter {
 impl Reporter {
     /// Switches counting on for this process. It also sends what the node's last life left unsent.
     pub fn start(config: &NodeConfig) -> Result<Self> {
-        let (identity, controls) = (Identity::load(config)?, config.topology.addresses(Role::Control));
-        let (path, (stop, stopping)) = (config.data_dir.join(SPOOL_FILE), oneshot::channel());
+        let (process, controls) =
+            (Process(Identity::load(config)?), config.topology.addresses(Role::Control));
+        let (folder, (stop, stopping)) = (config.data_dir.clone(), oneshot::channel());
         // Only workers count what is billed.
-        let replicator = (config.node.role == Role::Worker).then(|| Replicator::new(config)).transpose()?;
+        let replicator = (config.node.role == Role::Worker).then(|| Replicator::for_worker(config));
         recorder::switch_on();
         std::thread::Builder::new().name("usage".into()).spawn(move || {
-            let uplink = Uplink { identity, controls, current: rand::random::<u16>().into(), link: None };
             let event_loop = wire::event_loop().expect("a new thread can have an event loop");
-            event_loop.block_on(report(Outbox::open(path), uplink, replicator, stopping));
+            event_loop.block_on(report(&process, &folder, controls, replicator, stopping));
         })?;
         Ok(Self { stop })
     }
@@ -67,15 +68,19 @@ impl Reporter {
     }
 }
 
-async fn report(
-    outbox: Outbox,
-    mut uplink: Uplink,
+/// One life of a node's reporter. It holds what `stopping` gives until it returns.
+pub(crate) async fn report(
+    environment: &impl Environment,
+    folder: &Path,
+    controls: Vec<SocketAddr>,
     replicator: Option<Replicator>,
-    stopping: oneshot::Receiver<oneshot::Sender<()>>,
+    stopping: impl Future,
 ) {
-    let outbox = RefCell::new(outbox);
+    let outbox = RefCell::new(Outbox::open(environment, folder.join(SPOOL_FILE)));
+    let mut uplink =
+        Uplink { environment, controls, current: luck::rng().random::<u16>().into(), link: None };
     let send = async {
-        outbox.borrow_mut().replace_debit(Some(Posting::for_node(now())));
+        outbox.borrow_mut().renew_debit();
         outbox.borrow_mut().save();
         uplink.send_all(&outbox, || true).await;
         uplink.keep_sending(&outbox).await
@@ -95,13 +100,14 @@ async fn report(
         }
     };
     let _done = tokio::select! {
+        biased;
         done = stopping => done,
         () = send => return,
         () = save => return,
         () = keep_copies => return,
     };
     outbox.borrow_mut().collect();
-    outbox.borrow_mut().replace_debit(None);
+    outbox.borrow_mut().credit_debit();
     outbox.borrow_mut().save();
     _ = timeout(STOP_TIMEOUT, uplink.send_all(&outbox, || outbox.borrow().unsent.rows() > 0)).await;
     let mut outbox = outbox.into_inner();
@@ -117,15 +123,15 @@ async fn report(
 }
 
 /// The writes have a thread of their own, so that a disk that hangs holds up no shipment.
-async fn keep_snapshots(outbox: &RefCell<Outbox>) {
-    let mut may_exist = true;
+async fn keep_snapshots(outbox: &RefCell<Outbox<'_, impl Environment>>) {
+    let (environment, mut may_exist) = (outbox.borrow().environment, true);
     loop {
         let (rows, path) = (outbox.borrow().unsent.rows(), outbox.borrow().path.clone());
         sleep(SNAPSHOT_INTERVAL + Duration::from_micros(100 * rows as u64)).await;
         let contents = outbox.borrow_mut().snapshot();
         if contents.is_some() || may_exist && outbox.borrow().unsent.is_empty() {
             may_exist = contents.is_some();
-            if let Ok(Err(error)) = spawn_blocking(move || spool::write_snapshot(&path, contents)).await {
+            if let Err(error) = environment.write_snapshot(path, contents).await {
                 report_failure("store_usage", "disk", &error);
                 sleep(REPORT_INTERVAL).await;
             }
@@ -134,17 +140,17 @@ async fn keep_snapshots(outbox: &RefCell<Outbox>) {
 }
 
 /// A link to one control node at a time.
-struct Uplink {
-    identity: Identity,
+struct Uplink<'a, E> {
+    environment: &'a E,
     controls: Vec<SocketAddr>,
     current: usize,
     link: Option<(Sender<Shipment>, Receiver<Receipt>)>,
 }
 
-impl Uplink {
-    async fn keep_sending(&mut self, outbox: &RefCell<Outbox>) {
+impl<E: Environment> Uplink<'_, E> {
+    async fn keep_sending(&mut self, outbox: &RefCell<Outbox<'_, E>>) {
         // Nodes that start together must not report together.
-        pause(REPORT_INTERVAL.mul_f64(rand::random())).await;
+        pause(REPORT_INTERVAL.mul_f64(luck::rng().random())).await;
         loop {
             outbox.borrow_mut().collect();
             tokio::join!(self.send_all(outbox, || true), pause(REPORT_INTERVAL));
@@ -152,7 +158,7 @@ impl Uplink {
     }
 
     /// Returns when every shipment is confirmed, or when every control node has failed and it should not retry.
-    async fn send_all(&mut self, outbox: &RefCell<Outbox>, should_retry: impl Fn() -> bool) {
+    async fn send_all(&mut self, outbox: &RefCell<Outbox<'_, E>>, should_retry: impl Fn() -> bool) {
         let next = || outbox.borrow_mut().next_shipment();
         while let Some(shipment) = next() {
             for failures in 1.. {
@@ -179,7 +185,7 @@ impl Uplink {
             Some(link) => link,
             None => {
                 let address = self.controls[self.current % self.controls.len()];
-                wire::link(wire::connect_for_usage(&self.identity, address).await?, LIMITS)
+                self.environment.dial(address, Purpose::Usage).await?
             }
         };
         sender.send(shipment);

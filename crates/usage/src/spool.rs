@@ -8,9 +8,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use model::LogId;
+use rand::prelude::*;
 use serde::{Deserialize, Serialize};
 use wire::report_failure;
 
+use crate::luck;
 use crate::messages::{BEFORE_MERGED_BATCHES, Batch, BatchId, Serials, Shipment};
 use crate::parts::Parts;
 use crate::reconciliation::{Posting, is_posting};
@@ -71,7 +73,7 @@ pub struct Numbering {
 
 impl Numbering {
     pub fn random() -> Self {
-        let last = LastIds { source: rand::random(), serials: [0; SHARDS] };
+        let last = LastIds { source: luck::rng().random(), serials: [0; SHARDS] };
         Self { last, open_debit: None, makes_postings: false }
     }
 

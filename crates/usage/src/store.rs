@@ -245,6 +245,11 @@ impl Store {
         self: &Arc<Self>,
         work: impl FnOnce(&Seal) -> T + Send + 'static,
     ) -> T {
+        // A paused clock would run on while another thread works.
+        #[cfg(test)]
+        if crate::luck::SEEDED.with_borrow(Option::is_some) {
+            return work(&self.seal);
+        }
         let store = self.clone();
         bucket::heaps::compute(move || work(&store.seal)).await
     }

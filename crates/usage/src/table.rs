@@ -6,9 +6,11 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use catalog::seal::Seal;
 use model::TenantId;
+use rand::prelude::*;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::luck;
 use crate::messages::{BEFORE_MERGED_BATCHES, BatchId};
 use crate::row::Row;
 use crate::slice::FunctionKey;
@@ -144,7 +146,7 @@ pub struct Writer {
 
 impl Writer {
     pub fn new(seal: &Seal, epoch: u64, batches: Vec<BatchId>) -> Self {
-        let table = Table { epoch, id: rand::random(), index_at: 0, bytes: 0, attempt: 0 };
+        let table = Table { epoch, id: luck::rng().random(), index_at: 0, bytes: 0, attempt: 0 };
         let index = Index { batches, blocks: Vec::new() };
         Self {
             table,

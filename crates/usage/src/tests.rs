@@ -3,6 +3,7 @@
 mod faults;
 mod replicas;
 mod restores;
+mod simulation;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -443,7 +444,7 @@ fn a_worker_can_count_only_for_tenants_whose_code_it_was_given() {
     let vetted = |tenant, proof, now| {
         let mut batch = Worker::new().run(tenant, ("deleted", 1), 0..5).ship().0.remove(0);
         batch.rows[0].1 = proof;
-        crate::service::vet(&mut batch, &catalog, true, now);
+        crate::receiving::vet(&mut batch, &catalog, true, now);
         batch.rows.pop().map(|(row, _)| (row.series.function, row.time))
     };
 

@@ -48,9 +48,9 @@ pub const OVERDUE_AFTER_S: u64 = 30;
 pub const MAX_PENDING_ROWS: usize = 200_000;
 /// Of one tenant on one thread in one interval. While no owner can deny them, any number of names can be made up.
 pub const MAX_REFUSED_SERIES: usize = 512;
-/// A control node that has been silent for this long is passed over.
+/// A control node that has been silent for this long is passed over, and a worker's replica is stored.
 pub const LINK_SILENCE: Duration = Duration::from_secs(2);
-pub const LINK_BYTES: usize = 64 << 20;
+pub const LINK_LIMITS: wire::Limits = wire::Limits { max_buffered_bytes: 64 << 20, silence: LINK_SILENCE };
 pub const SHIPMENT_TIMEOUT: Duration = Duration::from_secs(20);
 /// A node that is stopping leaves on its disk what is not confirmed within this time. It must cover the pause between two
 /// writes of intake, and both writes.
