@@ -113,6 +113,28 @@ def lose_counts(cluster):
         (cluster.dir / "data/worker-0" / name).unlink(missing_ok=True)
 
 
+def test_a_lost_workers_counts_outlast_restarts_of_the_control_nodes(own_cluster):
+    cluster = own_cluster(*SMALL)
+    say(tenant := printer(cluster), "counted")
+
+    with bucket_down(cluster):
+        for _ in range(3):
+            tenant.invoke(event={"text": "unsent"}).result
+        until_replicated(cluster)
+        cluster.kill_all("worker")
+        eventually(
+            lambda: [it for it in cluster.dir.glob("data/control-*/orphaned-counts/*") if not it.suffix]
+        )
+        controls = cluster.kill_all("control")
+        for node in controls:
+            cluster.cli("node", "stop", node["name"])
+    for node in controls:
+        cluster.cli("node", "start", node["name"])
+
+    until_counted(tenant, invokes=4)
+    eventually(lambda: not list(cluster.dir.glob("data/control-*/orphaned-counts/*")))
+
+
 @pytest.mark.parametrize("disk", ["lost_for_good", "empty", "kept"])
 def test_runs_that_wait_for_the_bucket_are_counted_once_whatever_becomes_of_the_disk(own_cluster, disk):
     cluster = own_cluster(*SMALL)

@@ -14,6 +14,7 @@ mod lineage;
 mod luck;
 mod manifest;
 mod messages;
+mod orphans;
 mod outbox;
 mod parts;
 mod reader;

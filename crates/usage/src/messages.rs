@@ -51,13 +51,13 @@ impl BatchId {
 /// One for each shard, of one source.
 pub type Serials = [u64; SHARDS];
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Replication {
     /// Batches before these are in the bucket, so the replica drops them.
     pub stored_until: Serials,
-    /// The last that have been sent on this link.
+    /// The last that have been sent.
     pub through: Serials,
-    /// An encoded `Vec<Batch>`, or nothing. Most are never decoded.
+    /// Encoded one after another. Most are never decoded.
     pub batches: Bytes,
 }
 

@@ -5,7 +5,8 @@
 //! none of its serials yet, so no run counts twice.
 //!
 //! No run is lost either, although the replica's node may store the parts first and so void the merged batch. A merged batch
-//! has only parts that one replica has acknowledged, and that node stores all of a shard's parts in one object.
+//! has only parts that one replica has acknowledged, any later replica is given all of them at once, and a node stores all of a shard's
+//! parts in one object.
 
 use std::collections::BTreeMap;
 
@@ -76,7 +77,7 @@ impl Parts {
         self.closed
     }
 
-    /// Without those that are being merged, which the present replica has.
+    /// Without those that are being merged.
     pub fn unchanging(&self) -> impl Iterator<Item = &Batch> {
         self.closed.iter().chain(&self.unacknowledged)
     }

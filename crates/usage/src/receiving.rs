@@ -1,5 +1,6 @@
 //! A control node's end of the links from the nodes that count.
 
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -7,10 +8,11 @@ use catalog::Mirror;
 use model::{Catalog, MAX_CLOCK_SKEW_MS, Qualifier, Role};
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
-use wire::{Purpose, Receiver, Sender};
+use wire::{Purpose, Receiver, Sender, report_failure};
 
 use crate::intake::Intake;
 use crate::messages::{Batch, Receipt, Replicated, Replication, Shipment};
+use crate::orphans::Orphan;
 use crate::reconciliation::is_posting;
 use crate::replica::Replica;
 use crate::row::{Resolution, Series, Shard};
@@ -23,35 +25,55 @@ pub struct Peer {
     pub role: Role,
 }
 
-/// The catalog by which rows are vetted.
-pub trait Catalogs {
-    fn known(&self) -> Arc<Catalog>;
+/// What a control node's part needs from outside itself. The simulation in the tests has another implementation.
+pub trait ControlEnvironment {
+    fn catalog(&self) -> Arc<Catalog>;
 
-    async fn newest(&self) -> Result<Arc<Catalog>>;
+    async fn newest_catalog(&self) -> Result<Arc<Catalog>>;
+
+    /// Runs work that waits for the disk, without holding up the caller's thread.
+    async fn on_disk<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T>;
 }
 
-impl Catalogs for Mirror {
-    fn known(&self) -> Arc<Catalog> {
-        self.catalog()
+impl ControlEnvironment for Mirror {
+    fn catalog(&self) -> Arc<Catalog> {
+        Mirror::catalog(self)
     }
 
-    async fn newest(&self) -> Result<Arc<Catalog>> {
+    async fn newest_catalog(&self) -> Result<Arc<Catalog>> {
         self.catch_up().await
+    }
+
+    async fn on_disk<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        tokio::task::spawn_blocking(work).await?
     }
 }
 
 #[derive(Clone)]
-pub struct Receiving<C> {
+pub struct Receiving<E> {
     pub store: Arc<Store>,
     pub intake: Intake,
-    catalogs: C,
+    environment: E,
+    data_dir: Arc<Path>,
     room_for_replicas: Arc<Semaphore>,
 }
 
-impl<C: Catalogs> Receiving<C> {
-    pub fn start(store: Arc<Store>, catalogs: C) -> Self {
+impl<E: ControlEnvironment> Receiving<E> {
+    pub fn start(store: Arc<Store>, environment: E, data_dir: &Path) -> Self {
         let room_for_replicas = Arc::new(Semaphore::new(ALL_REPLICAS_BYTES));
-        Self { intake: Intake::start(&store), store, catalogs, room_for_replicas }
+        Self {
+            intake: Intake::start(&store),
+            store,
+            environment,
+            data_dir: data_dir.into(),
+            room_for_replicas,
+        }
     }
 
     pub async fn serve(self, stream: wire::Stream) {
@@ -82,30 +104,70 @@ impl<C: Catalogs> Receiving<C> {
         peer: &Peer,
         (sender, mut receiver): (Sender<Replicated>, Receiver<Replication>),
     ) {
-        let (mut replica, version) = (Replica::new(self.room_for_replicas.clone()), sender.version());
+        let mut replica = Replica::new(self.room_for_replicas.clone());
         while let Ok(replication) = receiver.recv().await {
             match replica.update(replication) {
                 Ok(bytes) => sender.send(&Replicated { held_bytes: bytes as u64 }),
                 Err(error) => {
-                    wire::report_failure("replicate_usage", "memory", &error);
+                    report_failure("replicate_usage", "memory", &error);
                     break;
                 }
             }
         }
         drop(receiver);
-        // They are decoded for each attempt, so that an outage of the bucket leaves them within their room.
-        while let Ok(batches) = version.scope(|| replica.batches())
-            && let Receipt::Unavailable = self.store_batches(peer, batches).await
+        if replica.is_empty() {
+            return;
+        }
+        // `replica` keeps its room until the end, so that an outage of the bucket leaves the orphans within a bound.
+        let orphan = Orphan { worker: peer.name.clone(), replica: replica.as_one_message() };
+        let file = Orphan::new_file(&self.data_dir);
+        let (copy, path) = (orphan.clone(), file.clone());
+        let (saved, ()) =
+            tokio::join!(self.environment.on_disk(move || copy.write(&path)), self.store_orphan(&orphan));
+        _ = saved.inspect_err(|error| report_failure("store_usage", "disk", error));
+        self.remove(file).await;
+    }
+
+    /// Lists the files of this node's last life at once, and then stores them one at a time.
+    pub fn store_inherited_orphans(self) -> impl Future<Output = ()> {
+        let files = Orphan::files(&self.data_dir);
+        async move {
+            for file in files {
+                let path = file.clone();
+                match self.environment.on_disk(move || Orphan::read(&path)).await {
+                    Ok(orphan) => self.store_orphan(&orphan).await,
+                    Err(error) => {
+                        report_failure(
+                            "store_usage",
+                            "disk",
+                            &error.context(format!("reading {}", file.display())),
+                        );
+                    }
+                }
+                self.remove(file).await;
+            }
+        }
+    }
+
+    async fn store_orphan(&self, Orphan { worker, replica }: &Orphan) {
+        let peer = Peer { name: worker.clone(), role: Role::Worker };
+        while let Ok(batches) = replica.unstored_batches()
+            && let Receipt::Unavailable = self.store_batches(&peer, batches).await
         {
             sleep(REPORT_INTERVAL).await;
         }
     }
 
+    /// A file that stays is stored again by the next life, which does no harm.
+    async fn remove(&self, file: PathBuf) {
+        _ = self.environment.on_disk(move || Ok(durable::remove(&file)?)).await;
+    }
+
     async fn store_batches(&self, from: &Peer, mut batches: Vec<Batch>) -> Receipt {
-        let mut catalog = self.catalogs.known();
+        let mut catalog = self.environment.catalog();
         let mut series = batches.iter().flat_map(|batch| &batch.rows).map(|(row, _)| &row.series);
         if series.any(|series| !catalog.accounts.contains_key(&series.tenant) && !is_posting(series)) {
-            let Ok(newest) = self.catalogs.newest().await else { return Receipt::Unavailable };
+            let Ok(newest) = self.environment.newest_catalog().await else { return Receipt::Unavailable };
             catalog = newest;
         }
         let (needs_proof, now) = (from.role == Role::Worker, (self.store.clock)());

@@ -1,7 +1,7 @@
 //! A control node's copy of the batches that one worker has yet to have stored, so that they outlast the worker's disk.
 //!
 //! It stays encoded, in memory, and is stored only when the worker's link ends. The worker may be alive and send the same
-//! counts: [`crate::parts`] says why they count once.
+//! counts: [`crate::parts`] says why they count once. The worker holds the same bytes, for its next link.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,7 +11,8 @@ use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::messages::{Batch, Replication, Serials};
-use crate::tuning::MAX_REPLICA_BYTES;
+use crate::table::encode;
+use crate::tuning::{MAX_REPLICA_BYTES, REPLICAS_SINCE};
 
 pub struct Replica {
     /// Oldest first.
@@ -32,6 +33,10 @@ struct Group {
 impl Replica {
     pub fn new(room: Arc<Semaphore>) -> Self {
         Self { groups: VecDeque::new(), stored_until: Serials::default(), bytes: 0, room }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.groups.is_empty()
     }
 
     /// Returns the bytes that it then holds. If it fails, the message must not be acknowledged, nor another taken.
@@ -56,13 +61,30 @@ impl Replica {
         Ok(self.bytes)
     }
 
-    /// Those that the worker has not called stored. Call it in the scope of the link's version.
-    pub fn batches(&self) -> Result<Vec<Batch>> {
-        let mut batches = Vec::new();
-        for group in &self.groups {
-            batches.extend(postcard::from_bytes::<Vec<Batch>>(&group.encoded)?);
+    /// All that it holds. That must stay one message, since a replica with only some parts of a merged batch would void it.
+    pub fn as_one_message(&self) -> Replication {
+        let encoded = Vec::from_iter(self.groups.iter().map(|group| &group.encoded[..]));
+        let through = self.groups.back().map(|group| group.through).unwrap_or_default();
+        Replication { stored_until: self.stored_until, through, batches: encoded.concat().into() }
+    }
+}
+
+impl Replication {
+    /// The encoding is that of one version, since the bytes may cross several links and wait on a disk.
+    pub fn encode_batches(batches: &[&Batch]) -> Bytes {
+        REPLICAS_SINCE.scope(|| batches.iter().flat_map(encode).collect())
+    }
+
+    /// Those that the worker has not called stored.
+    pub fn unstored_batches(&self) -> Result<Vec<Batch>> {
+        let (mut batches, mut rest) = (Vec::new(), &self.batches[..]);
+        while !rest.is_empty() {
+            let batch: Batch;
+            (batch, rest) = REPLICAS_SINCE.scope(|| postcard::take_from_bytes(rest))?;
+            if batch.id.serial >= self.stored_until[batch.shard.index()] {
+                batches.push(batch);
+            }
         }
-        batches.retain(|batch| batch.id.serial >= self.stored_until[batch.shard.index()]);
         Ok(batches)
     }
 }

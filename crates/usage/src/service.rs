@@ -50,11 +50,13 @@ impl UsageService {
         let (expected, scrubbed) = (reporters.clone(), store.clone());
         let scrub =
             bucket::scrub::repeat(&config.settings, move || crate::scrub::check_all(scrubbed.clone()));
+        let data_dir = config.data_dir.clone();
         std::thread::Builder::new().name("usage".into()).spawn(move || {
             wire::event_loop().expect("a new thread can have an event loop").block_on(async {
                 spawn_local(compaction);
                 spawn_local(scrub);
-                let receiving = Receiving::start(shared, mirror);
+                let receiving = Receiving::start(shared, mirror, &data_dir);
+                spawn_local(receiving.clone().store_inherited_orphans());
                 spawn_local(expect_workers(receiving.clone(), expected));
                 while let Some(stream) = accepted.recv().await {
                     spawn_local(receiving.clone().serve(stream));

@@ -234,3 +234,30 @@ pub fn name(ours: &Destination) -> String {
 fn qualifier(ours: &Destination) -> String {
     ours.qualifier.as_ref().unwrap_or(&Qualifier::LATEST).to_string()
 }
+
+#[cfg(test)]
+mod tests {
+    use model::{Alias, Function};
+
+    use super::*;
+
+    #[test]
+    fn a_booking_ends_on_an_alias_that_an_older_release_left_provisioned_on_latest() {
+        let function = Function {
+            name: "checkout".into(),
+            aliases: [("live".into(), Alias { version: VersionNumber::Latest, ..Alias::default() })].into(),
+            provisioned: [("live".into(), Provisioned { sandboxes: 2, modified_unix_ms: 0 })].into(),
+            ..Function::default()
+        };
+        let old = Account { functions: [("checkout".into(), function.into())].into(), ..Account::default() };
+        let live = Destination { function: "checkout".into(), qualifier: Some("live".into()) };
+
+        for wanted in [1, 0] {
+            let mut account = old.clone();
+            store(&mut account, new(live.clone(), 0), wanted, 0);
+
+            assert_eq!(provisioned(&account, &live), wanted);
+            assert!(crate::lambda::check_provisioned_are_published(&old, &account).is_ok());
+        }
+    }
+}

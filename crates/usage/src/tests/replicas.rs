@@ -8,7 +8,6 @@ use crate::manifest::Ledger;
 use crate::messages::{Batch, Replication, Serials};
 use crate::reconciliation::is_posting;
 use crate::replica::Replica;
-use crate::table::encode;
 use crate::tuning::{MAX_REPLICA_BYTES, SHARDS, SHIPMENT_ROWS};
 
 /// A worker, and the link to its replica.
@@ -16,6 +15,7 @@ struct Replicating {
     unsent: Unsent,
     numbering: Numbering,
     replica: Replica,
+    sent: Replica,
     through: Serials,
     runs: u64,
 }
@@ -23,7 +23,14 @@ struct Replicating {
 impl Replicating {
     fn new(unsent: Unsent) -> Self {
         let numbering = Numbering::random();
-        Self { unsent, numbering, replica: empty_replica(), through: Serials::default(), runs: 0 }
+        Self {
+            unsent,
+            numbering,
+            replica: empty_replica(),
+            sent: empty_replica(),
+            through: Serials::default(),
+            runs: 0,
+        }
     }
 
     fn run(&mut self, tenant: TenantId, function: &str) {
@@ -34,12 +41,16 @@ impl Replicating {
     }
 
     fn next_message(&mut self) -> Replication {
-        let batches = encode(&self.unsent.next_to_replicate(&mut self.numbering, &mut self.through)).into();
-        Replication {
+        let batches = Replication::encode_batches(
+            &self.unsent.next_to_replicate(&mut self.numbering, &mut self.through),
+        );
+        let message = Replication {
             stored_until: self.unsent.stored_until(&self.numbering),
             through: self.through,
             batches,
-        }
+        };
+        self.sent.update(message.clone()).unwrap();
+        message
     }
 
     fn replicate(&mut self) {
@@ -48,11 +59,12 @@ impl Replicating {
         self.unsent.parts.acknowledge(&self.through);
     }
 
-    /// Gives what the replica's node then stores.
+    /// Gives what the replica's node then stores, and links to another.
     fn end_link(&mut self) -> Shipment {
         self.unsent.parts.close();
-        self.through = Serials::default();
-        Shipment(std::mem::replace(&mut self.replica, empty_replica()).batches().unwrap())
+        let orphan = std::mem::replace(&mut self.replica, empty_replica());
+        self.replica.update(self.sent.as_one_message()).unwrap();
+        Shipment(orphan.as_one_message().unstored_batches().unwrap())
     }
 
     fn next_shipment(&mut self) -> Option<Shipment> {
@@ -176,6 +188,26 @@ fn a_snapshot_of_any_age_has_its_runs_counted_beside_the_replicas_and_none_twice
         let counted = count_in_any_order(&stored, luck).0;
         assert!((saved_runs..=worker.runs).contains(&counted), "seed {seed}: {counted} of {}", worker.runs);
     }
+}
+
+#[test]
+fn an_old_disk_voids_nothing_in_a_replica_that_has_moved() {
+    let (folder, mut worker) = (tempfile::tempdir().unwrap(), Replicating::new(Unsent::default()));
+    let path = folder.path().join("spool");
+    for run in 0..10 {
+        worker.run(SHOP, "pay");
+        worker.replicate();
+        if run == 3 {
+            worker.save(&path);
+        }
+    }
+    worker.end_link();
+    worker.replicate();
+
+    let mut stored = Replicating::new(Unsent::read(&path).unwrap()).all_shipments();
+    stored.push(worker.end_link());
+
+    assert!((0..20).all(|seed| count_in_any_order(&stored, &mut StdRng::seed_from_u64(seed)).0 == 10));
 }
 
 #[tokio::test]

@@ -99,7 +99,7 @@ fn a_lost_disk_loses_only_its_last_moment_though_the_bucket_fails() {
 #[test]
 fn under_all_faults_at_once_no_run_counts_twice_and_readers_are_told_of_each_loss() {
     let kills = [Disk::Kept, Disk::Empty, Disk::Empty, Disk::Old].map(Fault::WorkerKilled);
-    assert!(check(0..8, &[&PASSING[..], &kills].concat()) > 0.3);
+    assert!(check(0..8, &[&PASSING[..], &kills].concat()) > 0.6);
 }
 
 #[test]

@@ -20,6 +20,9 @@ const LAST_MOMENT: Duration = {
 const RELINKING_TIME: Duration =
     LINK_SILENCE.saturating_add(DIAL_TIMEOUT.saturating_mul(2)).saturating_add(REPLICA_REDIAL_INTERVAL);
 
+/// A replica is on its node's disk within this time of its worker's death. Silence is noticed only at a link's beats.
+const ORPHANING_TIME: Duration = LINK_SILENCE.saturating_mul(2);
+
 /// What a killed worker starts again with.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Disk {
@@ -34,6 +37,8 @@ pub enum Disk {
 pub struct Record {
     pub runs: Vec<Run>,
     pub faults: Vec<Injected>,
+    /// Each worker and time of which an old disk came back.
+    pub disk_copies: Vec<(usize, Duration)>,
     pub bucket_calls: Vec<(Duration, String)>,
 }
 
@@ -69,18 +74,27 @@ impl Record {
         let is_end = |(fault, _): &(Fault, _)| matches!(fault, Fault::WorkerKilled(_) | Fault::WorkerStopped);
         let Some((ending, ended)) = later().find(is_end) else { return true };
         let is_copied = matches!(ending, Fault::WorkerStopped) || run.at + LAST_MOMENT <= ended;
-        // An old disk may have a smaller batch under the same ID, and be the first to have it stored.
-        is_copied
-            && !has_later(Disk::Old)
-            && (!has_later(Disk::Empty) || run.at + LAST_MOMENT <= ended && self.had_replica(run, ended))
+        let is_replicated = run.at + LAST_MOMENT <= ended && self.had_replica(run, ended);
+        // An old disk may have an earlier state of the part that was then open, and be the first to have it stored.
+        let may_be_voided = has_later(Disk::Old)
+            && self.disk_copies.iter().any(|&(worker, at)| {
+                worker == run.worker && at < run.at + LAST_MOMENT && !self.is_closed_by(run, at)
+            });
+        let is_on_disk = !has_later(Disk::Empty) && !has_later(Disk::Old);
+        is_copied && !may_be_voided && (is_on_disk || is_replicated)
     }
 
-    /// Whether the worker was linked to a replica at `time`, whose node then lived on.
+    /// Whether the part that was open at `time` was closed before the run ended.
+    fn is_closed_by(&self, run: &Run, time: Duration) -> bool {
+        time + LAST_MOMENT <= run.at && self.had_replica(run, run.at)
+    }
+
+    /// Whether the worker was linked to a replica at `time`, whose node then had time to save it.
     fn had_replica(&self, run: &Run, time: Duration) -> bool {
         self.faults.iter().all(|Injected { fault, worker, during }| {
             let is_over = during.end + RELINKING_TIME < time;
             match fault {
-                Fault::ControlKilled => is_over,
+                Fault::ControlKilled => is_over || during.start > time + ORPHANING_TIME,
                 Fault::Cut | Fault::Reset if *worker == run.worker => is_over || during.start > time,
                 _ => true,
             }

@@ -23,7 +23,7 @@ use super::Fault;
 use super::network::Network;
 use super::record::{Disk, Injected, Outcome, Record, Run};
 use crate::environment::Environment;
-use crate::receiving::{Catalogs, Peer, Receiving};
+use crate::receiving::{ControlEnvironment, Peer, Receiving};
 use crate::recorder::Counted;
 use crate::replicator::{Distance, Replicator};
 use crate::row::{Resolution, Row, Series, Shard};
@@ -53,6 +53,7 @@ pub struct World {
     controls: RefCell<[Option<Control>; CONTROLS]>,
     workers: RefCell<[Option<Life>; WORKERS]>,
     record: RefCell<Record>,
+    disk_copied_at: [Cell<Option<Duration>>; WORKERS],
     has_runs: Cell<bool>,
 }
 
@@ -100,6 +101,7 @@ impl World {
             controls: RefCell::default(),
             workers: RefCell::default(),
             record: RefCell::default(),
+            disk_copied_at: Default::default(),
             has_runs: Cell::new(true),
         });
         (0..CONTROLS).for_each(|number| world.start_control(number));
@@ -159,7 +161,8 @@ impl World {
             (0..CONTROLS).for_each(|control| self.network.cut(node.number, control, length));
             fs::remove_dir_all(&disk).unwrap();
         }
-        if next_disk == Disk::Old && earlier.exists() {
+        if let (Disk::Old, Some(copied)) = (next_disk, self.disk_copied_at[node.number].get()) {
+            self.record.borrow_mut().disk_copies.push((node.number, copied));
             copy_folder(&earlier, &disk);
         }
     }
@@ -205,8 +208,10 @@ impl World {
             Arc::new(Catalog { accounts: TENANTS.map(account).into_iter().collect(), ..Catalog::default() });
         let (store, mut tasks) = (self.store(bucket), JoinSet::new());
         tasks.spawn_local(compaction::keep_compacting(store.clone(), number, CONTROLS));
-        self.controls.borrow_mut()[number] =
-            Some(Control { receiving: Receiving::start(store, catalog), tasks, is_dead });
+        let receiving =
+            Receiving::start(store, catalog, &self.folder.path().join(format!("control-{number}")));
+        tasks.spawn_local(receiving.clone().store_inherited_orphans());
+        self.controls.borrow_mut()[number] = Some(Control { receiving, tasks, is_dead });
     }
 
     fn start_worker(self: &Rc<Self>, number: usize) {
@@ -242,6 +247,7 @@ impl World {
                 runs.push(Run { at: self.now(), worker, life: life.node.began, tenant });
                 if luck.random_bool(0.02) {
                     copy_folder(&self.disk(worker), &self.disk(worker).with_extension("earlier"));
+                    self.disk_copied_at[worker].set(Some(self.now()));
                 }
             }
             let longest_ms = if luck.random_bool(0.9) { 80 } else { 2000 };
@@ -310,13 +316,18 @@ fn copy_folder(from: &Path, to: &Path) {
     }
 }
 
-impl Catalogs for Arc<Catalog> {
-    fn known(&self) -> Arc<Catalog> {
+impl ControlEnvironment for Arc<Catalog> {
+    fn catalog(&self) -> Arc<Catalog> {
         self.clone()
     }
 
-    async fn newest(&self) -> anyhow::Result<Arc<Catalog>> {
+    async fn newest_catalog(&self) -> anyhow::Result<Arc<Catalog>> {
         Ok(self.clone())
+    }
+
+    async fn on_disk<T>(&self, work: impl FnOnce() -> anyhow::Result<T>) -> anyhow::Result<T> {
+        sleep(luck::rng().random_range(Duration::ZERO..MAX_DISK_DELAY)).await;
+        work()
     }
 }
 
