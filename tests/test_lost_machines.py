@@ -164,8 +164,9 @@ def test_an_answered_run_is_counted_though_its_worker_is_lost(own_cluster):
     eventually(lambda: totals(tenant).get("invokes") == 1)
 
     with bucket_down(cluster):
+        lost = cluster.kill_all("control")
         tenant.invoke(event={"text": "unsent"}).result
-        lost = cluster.kill_all("worker", "control")
+        lost += cluster.kill_all("worker")
     for name in "unsent-counts", "unsent-counts.new", "recent-counts", "recent-counts.copy":
         (cluster.dir / "data/worker-0" / name).unlink(missing_ok=True)
     restart(cluster, lost)

@@ -16,7 +16,7 @@ rows are only added until a shipment is made, so an older copy makes some of the
 A worker that lost its disk still lost 3 s. It now keeps [a replica on a control node](../usage-replica.md).
 
 **Still open:** A worker that loses its disk while no control node has its replica, and a front-end's last refusals. Readers are warned.
-`test_an_answered_run_is_counted_though_its_worker_is_lost` kills the worker and every control node together while the bucket is down, and is expected to fail.
+`test_an_answered_run_is_counted_though_its_worker_is_lost` kills every control node first, and is expected to fail. It used to kill them just after the worker, which a replica may now outlast by luck.
 
 - Front-ends were left out because a tenant's made-up names are bounded for each interval, and a sixtieth of the interval would let in sixty times as many. Refusals are not billed.
 - While the control plane is down, [the argument for lines](unsent_lines_go_with_their_worker.md) holds here too: invokes must go on, so a run is then answered with one copy of its count.

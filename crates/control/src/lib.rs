@@ -1,5 +1,5 @@
-//! The control plane. Any number of nodes may serve at once. A node's disk has only notes that the other nodes have too: where
-//! logs end, and revocations that wait for the bucket.
+//! The control plane. Any number of nodes may serve at once. A node's disk has only second copies: of where logs end, and of
+//! revocations and usage that wait for the bucket.
 //!
 //! A front-end has checked each request's signature and says whose it is. A change is worked out on a
 //! snapshot, committed to etcd if the tenant's account is still as the snapshot had it, and acknowledged
