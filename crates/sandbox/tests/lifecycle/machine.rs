@@ -14,7 +14,7 @@ use rustix::process::{
 };
 use serde_json::json;
 
-use crate::bench::{Bench, error_type, eventually, invoke, result};
+use crate::bench::{Bench, error_type, eventually, invocation, invoke, result};
 use crate::config::config;
 
 pub fn trials() -> Vec<libtest_mimic::Trial> {
@@ -37,6 +37,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         a_second_worker_in_one_directory_is_refused,
         a_worker_that_cannot_isolate_says_why,
         a_worker_without_root_has_a_guard_whose_memory_is_locked,
+        a_worker_without_root_sees_that_a_run_waits_for_a_core,
         a_worker_without_root_kills_only_the_sandbox_that_hoards_locks,
         a_worker_without_root_kills_a_sandbox_that_hoards_sockets,
     ];
@@ -408,6 +409,29 @@ async fn meet_its_guard(bench: &Bench) {
     eventually("it is dead", || process_named(&name).is_none()).await;
 }
 
+async fn a_worker_without_root_sees_that_a_run_waits_for_a_core(bench: &Bench) {
+    without_root(bench, "meet a starved run").await;
+}
+
+async fn starve_a_run(bench: &Bench) {
+    let mut sandbox = bench.start("app.py", "def handler(event, context):\n while True: pass").await;
+    let memberships = fs::read_to_string("/proc/self/cgroup").unwrap();
+    let own = memberships.lines().find_map(|line| {
+        let (controllers, path) = line.split_once(':')?.1.split_once(":/")?;
+        let has_cpu = controllers.split(',').any(|controller| controller == "cpu");
+        has_cpu.then(|| Path::new("/sys/fs/cgroup").join(controllers).join(path))
+    });
+    let mut children = fs::read_dir(own.unwrap()).unwrap().map(|entry| entry.unwrap().path());
+    let quota = children.find(|path| path.is_dir()).unwrap().join("cpu.cfs_quota_us");
+    fs::write(&quota, "5000").unwrap();
+
+    let result = sandbox.invoke(&invocation(json!(0)), linux::now() + Duration::from_secs(5)).await;
+
+    fs::write(&quota, "-1").unwrap();
+    let sandbox::RunResult::Ended(verdict) = result else { panic!("it never began") };
+    assert_eq!((verdict.outcome.ending, verdict.billed), (Ending::PlatformError, Duration::ZERO));
+}
+
 async fn without_root(bench: &Bench, then: &str) {
     const USER: u32 = 0x6fff_fff0;
     let (memberships, name) = (fs::read_to_string("/proc/self/cgroup").unwrap(), unique_name());
@@ -496,6 +520,7 @@ pub fn enter_if_worker() {
         Bench::run_in(&std::path::absolute(name).unwrap(), Default::default(), async |bench| {
             match then.as_str() {
                 "meet its guard" => meet_its_guard(bench).await,
+                "meet a starved run" => starve_a_run(bench).await,
                 "meet lock hoarders" => meet_lock_hoarders(bench).await,
                 _ => meet_socket_hoarders(bench).await,
             }
