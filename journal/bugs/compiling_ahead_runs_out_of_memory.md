@@ -24,3 +24,7 @@
 
 **A bug in the fix,** found by a model testing clones: it took the source from the debugger, as JSON, to count its functions. A module of 3.5 million Chinese characters then ran the template out of memory, which it had not before.
 The functions are now counted in the file, 16 KB at a time. A script that is no file is judged by its length alone. The test has that case.
+
+**The test was flaky,** about once in 25 runs on Node 20 with busy cores. Its 150,000 arrows were nested in arrows, and Node's own `require` peaked at 94 MB to parse them, before any of our compiling. That is normally freed before the module's
+buffer of 50 MB is made. In the one failure that we traced, the import itself was killed. Most likely `malloc` had kept that memory, which we did not see directly, and which a fresh process would suffer too.
+The same arrows now stand within functions, so the import peaks at 55 MB and the template at 63. The test is as strict: with the count of functions taken out of the estimate, its template ran out of memory 12 times of 12.

@@ -162,7 +162,9 @@ pub fn compiling_source() -> String {
 
 async fn a_template_compiles_nothing_ahead_that_it_has_no_memory_for(bench: &Bench) {
     let calls = format!("function(a){{{}}},", "a();".repeat(50)).repeat(18_000);
-    let (arrows, text) = (format!("()=>[{}],", "()=>1,".repeat(100)).repeat(1500), "語".repeat(3_500_000));
+    // Within arrows, these would take 90 MB just to parse, which Node's own allocator does not always give back.
+    let arrows = format!("function(){{return[{}]}},", "()=>1,".repeat(100)).repeat(1500);
+    let text = "語".repeat(3_500_000);
     for kept in [
         format!("Buffer.alloc(50 << 20, 1), {calls}"),
         format!("Buffer.alloc(50 << 20, 1), {arrows}"),
