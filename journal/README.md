@@ -53,6 +53,7 @@ gone from the tree; where it was built, its file names the commit.
 - [one-budget](one-budget.md): sharing seats, memory and start permits by tenant, and who chooses what to evict.
 - [kernel-locks](kernel-locks.md): keeping cores idle beside a tenant that burns everything, and tenants off the cgroup lock.
 - [cpu-quotas](cpu-quotas.md): one rule for CPU, forks side by side, gradual alias moves, and a machine's first sale.
+- [withheld-time](withheld-time.md): one judge of how a run ended, waits for a core or memory, and the bound on free CPU.
 - [memory-grants](memory-grants.md): limits that add up, at which a tenant waits.
 - [starts-made-ahead](starts-made-ahead.md): why no stock of cgroups or clones is kept, and why a quota also limits starts.
 - [alias-move-stalls](alias-move-stalls.md): why a large alias move stalled, a machine's first sale, and how the prototypes for faster clones rank.
@@ -513,6 +514,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [moved_tenant_stays_blocked_by_lost_partition](bugs/moved_tenant_stays_blocked_by_lost_partition.md): A moved tenant stayed blocked when its old partition was lost
 - [moved_tenant_takes_booked_seats](bugs/moved_tenant_takes_booked_seats.md): A tenant's move took another's booked seats
 - [neighbours_clones_get_busy_tenant_penalized](bugs/neighbours_clones_get_busy_tenant_penalized.md): Any tenant could bring the CPU penalty down on another
+- [neighbours_init_starves_for_memory](bugs/neighbours_init_starves_for_memory.md): Beside a tenant that filled a worker, a quick init was blamed and billed as a timeout
 - [new_destination_gets_no_record](bugs/new_destination_gets_no_record.md): A destination that had been acknowledged got no record
 - [new_rate_rule_loses_first_tick](bugs/new_rate_rule_loses_first_tick.md): A new `rate()` rule showed a first run that never happened
 - [new_syntax_is_lost_on_rollback](bugs/new_syntax_is_lost_on_rollback.md): A schedule or filter that 0.3.0 can't read was accepted before an upgrade was finished

@@ -70,4 +70,4 @@ Watching a run from its beginning when its sandbox's last run had waited brought
 - Waits that are too brief for the samples stay on the bill, as the rest of those 109 s do. So does a worker's own stall in a run that finishes, since a sleeping handler loses nothing by it.
 - A finite run that other programs leave between a tenth of a core and what it needs is blamed.
 - The waiver counts only CPU. With cgroup v1, a tenant that stays at its hard limit of memory has its sleeping runs' timeouts excused without bound.
-- All of this has run only with cgroup v1, and as root.
+- All of this has run only with cgroup v1.
