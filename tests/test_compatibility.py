@@ -1,8 +1,10 @@
 """docs/compatibility.md is true, and Terraform's calls work."""
 
+import platform
 import re
 
 import botocore.session
+import pytest
 from harness import ROOT, SAMPLE, refused, returning
 
 
@@ -28,6 +30,27 @@ def test_every_operation_is_listed_once_and_answers_as_listed(tenant):
 def test_a_call_that_we_lack_says_so(client):
     with refused(400, "UnsupportedOperationException", "docs/compatibility.md"):
         client.list_code_signing_configs()
+
+
+@pytest.mark.parametrize(
+    "setting",
+    [
+        {"Architectures": ["x86_64" if platform.machine() == "aarch64" else "arm64"]},
+        {"KMSKeyArn": "arn:aws:kms:local-1:123456789012:key/1"},
+        {"CodeSigningConfigArn": "arn:aws:lambda:local-1:123456789012:code-signing-config:csc-1"},
+        {
+            "FileSystemConfigs": [
+                {"Arn": "arn:aws:elasticfilesystem:::access-point/1", "LocalMountPath": "/mnt/a"}
+            ]
+        },
+    ],
+    ids=lambda setting: [*setting][0],
+)
+def test_a_refused_setting_is_on_the_page_that_its_refusal_names(tenant, setting):
+    with refused(400, "InvalidParameterValueException", "docs/compatibility.md"):
+        tenant.deploy(**setting)
+
+    assert f"`{[*setting][0]}`" in (ROOT / "docs/compatibility.md").read_text()
 
 
 def test_sts_names_the_account_that_arns_have(tenant):

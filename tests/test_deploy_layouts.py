@@ -1,10 +1,11 @@
 """A project in any usual layout goes live with the files and the meaning that it has on its developer's machine, or is refused."""
 
 import json
+import re
 import shutil
 
 import pytest
-from harness import run
+from harness import known_bug, run, symptom
 from test_commands import answer_with, cli, deploy_with, folder, refusal, write  # noqa: F401
 from test_deploy import deployed
 from test_deploy_sources import SETUPTOOLS
@@ -14,9 +15,6 @@ from test_deploy_sources import SETUPTOOLS
 FLIT = (
     '[build-system]\nrequires = ["flit_core"]\nbuild-backend = "flit_core.buildapi"\n'
     '[project]\nname = "{}"\nversion = "1"\ndescription = ""\n'
-)
-OUT_OF_ORDER = pytest.mark.xfail(
-    strict=True, reason="journal/bugs/typescript_module_imports_run_out_of_order.md"
 )
 FILES = "sorted(str(path) for path in __import__('pathlib').Path().glob('{}') if 'pyc' not in str(path))"
 
@@ -199,7 +197,7 @@ def test_typescript_that_a_bundle_would_break_is_refused(tenant, folder, body, r
     assert done.returncode == 1 and reason in done.stderr
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/deploy_refuses_stamped_source.md")
+@known_bug("deploy_refuses_stamped_source")
 def test_a_generated_source_may_be_found_by_paths_from_outside_the_project(tenant, folder):
     paths = {"compilerOptions": {"paths": {"@shop/*": [f"../{folder.name}/src/*"]}}}
     manifest = {"scripts": {"prepare": "echo export const build = $(date +%s%N)n > src/build.ts"}}
@@ -209,6 +207,7 @@ def test_a_generated_source_may_be_found_by_paths_from_outside_the_project(tenan
 
     done = deploy_typescript(tenant, folder, {"index.ts": handler})
 
+    symptom("an import leads from outside the folder back into it" in done.stderr, done.stderr)
     assert done.returncode == 0, done.stderr
 
 
@@ -370,17 +369,108 @@ def test_dependencies_that_would_be_read_wrongly_are_refused(tenant, cli, folder
             },
             "A1",
         ),
-        pytest.param(
+        (
             "import './env'; import './a'; import { db as result } from 'settings'; await import('./late')",
             {"a.ts": "import './b'", "b.ts": "import './a'", "late.ts": "export {}"},
             "prod",
-            marks=OUT_OF_ORDER,
         ),
-        pytest.param(
+        (
             "import './a'; import './env'; import { db as result } from 'settings'",
             {"a.ts": "import './b'", "b.ts": "import './a'"},
             "prod",
-            marks=OUT_OF_ORDER,
+        ),
+        (
+            "import './all'; import './env'; import { db as result } from 'settings'",
+            {"all.ts": "export * from 'node:os'"},
+            "prod",
+        ),
+        (
+            "import './load'; import { db as result } from 'settings'",
+            {"load.ts": "process.env.DB = await new Promise((done) => setTimeout(done, 1, 'fetched'))"},
+            "fetched",
+        ),
+        (
+            "import './env'; import { db } from 'settings'; const it = 'en';"
+            "const result = [db, (await import(`./words/${it}.ts`)).hi, require(`./words/${it}.json`)]",
+            {
+                "words/en.ts": "export { hi } from '../hi'",
+                "hi.ts": "export const hi = 1",
+                "words/en.json": [2],
+            },
+            ["prod", 1, [2]],
+        ),
+        (
+            "import { n } from './old.cjs'; import * as all from './old.cjs'; import { db } from 'settings';"
+            "const result = [db, n, all.m, (await import('./old.cjs')).k]",
+            {
+                "old.cjs": "process.env.DB = 'old'; module.exports = Object.assign({}, require('./n.json'))",
+                "n.json": {"n": 1, "m": 2, "k": 3},
+            },
+            ["old", 1, 2, 3],
+        ),
+        (
+            "import * as all from './all'; import './env'; import { db } from 'settings'; export { Row } from './all';"
+            "import data from './n.json' with { type: 'json' }; const result = [db, Object.keys(all), data]",
+            {
+                "all.ts": "export { Row, seat, Row as Line } from './a'; export * from './b'",
+                "a.ts": "import './all'; export type Row = 1; export const seat = 1",
+                "b.ts": "import { Row as Other } from './a'; export { Other }; export const b = 1",
+                "n.json": [7],
+            },
+            ["prod", ["b", "seat"], [7]],
+        ),
+        (
+            "import './a'; export const { result } = await import(/* later */ './late')",
+            {
+                "a.ts": "import './b'",
+                "b.ts": "import './a'",
+                "late.ts": "import './env'; export { db as result } from 'settings'",
+            },
+            "prod",
+        ),
+        (
+            "import './env'; export { Row } from './all'; import { db as result } from './again'",
+            {
+                "all.ts": "export * from 'settings'; export type Row = 1",
+                "again.ts": "export { db, Row } from './all'",
+            },
+            "prod",
+        ),
+        (
+            "import 'settings/env.js'; import { result } from './a'; export const later = () => import('./a')",
+            {
+                "a.ts": "import './index'; export { db as result } from 'settings'",
+                "../settings/env.js": "process.env.DB = 'loaded'",
+            },
+            "loaded",
+        ),
+        (
+            "import './env'; import { db } from 'settings'; import { label } from './order';"
+            "import * as all from './all'; const result = [db, label(), Object.keys(all)]",
+            {
+                "order.ts": "import { LABELS } from './labels'; export const enum State { Open, Paid = 'p' }"
+                "export const label = () => LABELS[State.Paid]",
+                "labels.ts": "import { State } from './order'; export const LABELS = { [State.Paid]: 'paid' }",
+                "all.ts": "import Row from './row'; export { Row }; export { State } from './order'",
+                "row.ts": "export default interface Row {}",
+            },
+            ["prod", "paid", ["State"]],
+        ),
+        (
+            "import './env'; import { db } from 'settings'; import * as old from './old.cjs'; import { fee } from './all';"
+            "import data, { n } from './n.json'; data.n = 2; const { tax } = old, result = [db, fee, tax, n, old.read()]",
+            {
+                "old.cjs": "module.exports = { fee: 25, tax: 5, read: () => require('./n.json').n }",
+                "all.ts": "import './index'; export * from './old.cjs'",
+                "n.json": {"n": 1},
+            },
+            ["prod", 25, 5, 1, 2],
+        ),
+        (
+            "import './env'; import { db } from 'settings'; import './a'; await import('./env');"
+            'const result = [db, `\nimport "./env";\nimport("./env")`]',
+            {"a.ts": "import './index'"},
+            ["prod", '\nimport "./env";\nimport("./env")'],
         ),
     ],
     ids=[
@@ -399,6 +489,17 @@ def test_dependencies_that_would_be_read_wrongly_are_refused(tenant, cli, folder
         "after_a_packages_await",
         "with_a_cycle_and_a_later_import",
         "after_a_cycle",
+        "package_after_a_barrel",
+        "package_after_an_await",
+        "with_computed_imports",
+        "after_common_js_with_computed_names",
+        "after_a_cycle_that_passes_on_types",
+        "in_a_later_import_beside_a_cycle",
+        "with_a_type_from_a_barrel",
+        "packages_in_a_cycle_that_is_imported_again",
+        "with_an_enum_in_a_cycle",
+        "with_common_js_and_data_in_a_cycle",
+        "with_imports_in_a_string",
     ],
 )
 def test_a_typescript_project_that_is_split_means_the_same(tenant, cli, folder, handler, files, due):
@@ -412,6 +513,77 @@ def test_a_typescript_project_that_is_split_means_the_same(tenant, cli, folder, 
     deploy_typescript(tenant, folder, files | {"env.ts": "process.env.DB = 'prod'; export {}"})
 
     assert cli("invoke")["result"] == due
+
+
+def test_typescript_that_cannot_run_in_order_is_refused(tenant, folder):
+    write(folder, {"package.json": {"type": "module"}})
+    handler = "import './a'; import 'settings'; export const handler = () => require('./b')"
+
+    done = deploy_typescript(
+        tenant, folder, {"index.ts": handler, "a.ts": "import './b'", "b.ts": "import './a'"}
+    )
+
+    assert done.returncode == 1 and "loads the ES module src/b.ts with `require`" in done.stderr
+
+
+COPIES = (
+    "import shutil, setuptools.command.build_py as it\n"
+    "class Build(it.build_py):\n"
+    "    def run(self):\n"
+    "        super().run(), shutil.copy({!r}, self.build_lib + '/common/{}')\n"
+    "__import__('setuptools').setup(cmdclass={{'build_py': Build}})"
+)
+
+
+@pytest.mark.parametrize(
+    "source, copy",
+    [("laptop.py", "settings.py"), ("keys/live.json", "live.json"), (".env", "env.txt"), ("../top.txt", "a")],
+)
+def test_a_build_that_copies_an_ignored_file_is_refused_until_that_is_included(
+    tenant, cli, folder, source, copy
+):
+    cli("init")
+    package = {"pyproject.toml": SETUPTOOLS.format("common"), "src/common/__init__.py": "", source: "KEY = 1"}
+    write(folder / "common", package | {"keys/__init__.py": "", "setup.py": COPIES.format(source, copy)})
+    ignored = "laptop.py\nkeys/\ntop.txt\n/common/\n"
+    write(folder, {"requirements.txt": "./common", ".lanternfishignore": ignored})
+    answer_with(folder, FILES.format("common/*"))
+
+    line = re.search(f"which is ignored, to common/{copy}.*`(!.*)`", refusal(tenant, folder))[1]
+
+    write(folder, {".lanternfishignore": ignored + line})
+    assert f"common/{copy}" in deployed(cli)
+
+
+def test_a_file_that_a_backend_includes_under_another_name_is_refused_if_ignored(tenant, cli, folder):
+    cli("init")
+    settings = FLIT.replace("flit_core.buildapi", "hatchling.build").replace("flit_core", "hatchling")
+    forced = '[tool.hatch.build.targets.wheel.force-include]\n"laptop.json" = "common/settings.json"'
+    files = {
+        "pyproject.toml": settings.format("common") + forced,
+        "common/__init__.py": "",
+        "laptop.json": [1],
+    }
+    write(folder.parent / "common", files | {".gitignore": "laptop.json"})
+    write(folder, {"requirements.txt": "../common"})
+
+    assert "copies laptop.json, which is ignored" in refusal(tenant, folder)
+
+
+def test_a_uv_workspaces_member_is_refused_with_advice_that_works(tenant, cli, folder):
+    cli("init")
+    (folder / "requirements.txt").unlink(missing_ok=True)
+    needs = 'dependencies = ["domain"]\n[tool.uv.sources]\ndomain = { workspace = true }'
+    write(folder, {"pyproject.toml": SETUPTOOLS.format("shop") + needs})
+    write(folder.parent, {"pyproject.toml": f'[tool.uv.workspace]\nmembers = ["domain", "{folder.name}"]'})
+    write(folder.parent / "domain", {"pyproject.toml": FLIT.format("domain"), "domain.py": "SEATS = 7"})
+    answer_with(folder, "__import__('domain').SEATS")
+
+    said = refusal(tenant, folder)
+
+    assert "domain is a package of the workspace" in said and "<0" not in said
+    write(folder, {"requirements.txt": "../domain"})
+    assert deployed(cli) == 7
 
 
 def test_a_package_whose_files_are_all_ignored_is_refused(tenant, cli, folder):

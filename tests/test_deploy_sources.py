@@ -6,7 +6,7 @@ import random
 import shutil
 
 import pytest
-from harness import at_once, run, skip_unless
+from harness import at_once, known_bug, run, skip_unless, symptom
 from test_commands import answer_with, cli, deploy_with, folder, refusal, write  # noqa: F401
 from test_deploy import deployed, index, publish  # noqa: F401
 
@@ -372,18 +372,21 @@ def test_packages_that_name_each_other_give_the_same_zip_each_time(cli, folder, 
     assert cli("deploy")["version"] == "1"
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/install_scripts_lack_hidden_files.md")
+@known_bug("install_scripts_lack_hidden_files")
 def test_an_install_script_sees_a_hidden_file_that_it_can_do_without(cli, folder):
     cli("init", "node")
     handler = "import fs from 'fs'; export const handler = async () => +fs.readFileSync('price')"
     manifest = {"scripts": {"prepare": "cp .config/price . || true"}}
     write(folder, {"index.mjs": handler, "price": "100", ".config/price": "80", "package.json": manifest})
 
-    assert deployed(cli) == 80
+    price = deployed(cli)
+
+    symptom(price == 100, price)
+    assert price == 80
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/install_scripts_lack_hidden_files.md")
-def test_an_install_script_can_run_a_hidden_file(cli, folder):
+@known_bug("install_scripts_lack_hidden_files")
+def test_an_install_script_can_run_a_hidden_file(tenant, cli, folder):
     cli("init", "node")
     write(
         folder, {".hooks/install.js": "", "package.json": {"scripts": {"prepare": "node .hooks/install.js"}}}
@@ -391,6 +394,9 @@ def test_an_install_script_can_run_a_hidden_file(cli, folder):
     listing = "import fs from 'fs'; export const handler = async () => fs.readdirSync('.')"
     write(folder, {"index.mjs": listing})
 
+    said = tenant.cli("deploy", cwd=folder, check=False).stderr
+
+    symptom("Cannot find module" in said and ".hooks/install.js" in said, said)
     assert ".hooks" not in deployed(cli)
 
 

@@ -17,4 +17,6 @@ A build that writes a module only where it is missing packs the ignored copy, wh
 
 **Cost:** Such a project must write `/common/`. A package that would have held an ignored file is built twice.
 
-**Left,** with no attempt: a build that copies a module from a second ignored file ships it, as 0.3.0 did.
+**A build that copies an ignored file to another name** still shipped it. Now a file of the package is looked up by its bytes, in the whole project. If only ignored files have them, the package is built again with those altered, and is refused if the file changes.
+Leaving the copy out would break the package silently. A build that puts an ignored file's text inside another file is the build's own doing, and is not looked for: that would take a second build of every package.
+The tests are `test_a_build_that_copies_an_ignored_file_is_refused_until_that_is_included` and `test_a_file_that_a_backend_includes_under_another_name_is_refused_if_ignored`.

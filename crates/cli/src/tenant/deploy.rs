@@ -19,6 +19,7 @@ use super::project::{Access, PROJECT_FILE, Project};
 use super::trial::{self, Trial};
 use super::triggers;
 use super::url::{self, Url};
+use super::variables::{self, Wanted};
 use crate::api::{Api, Refusal, plain_name};
 use crate::output::{Output, note, say};
 
@@ -39,7 +40,7 @@ pub struct Deploy {
     /// Give the new version only this share of the alias's invokes
     #[arg(long, value_name = "PERCENT", value_parser = lambda::percent)]
     canary: Option<f64>,
-    /// Remove an environment variable. Those that lanternfish.toml does not list are otherwise kept
+    /// Remove an environment variable. The alias otherwise keeps those that lanternfish.toml does not list
     #[arg(long, value_name = "NAME")]
     unset: Vec<String>,
     #[command(flatten)]
@@ -80,11 +81,13 @@ impl Deploy {
         let opens_url = alias_at_start.is_some()
             && project.url == Some(Access::Public)
             && address.is_tighter_than(Access::Public).await?;
-        let latest = upload(&api, &project, &self.unset, &zip, opens_url).await?;
+        let wanted = Wanted { alias, set: &project.environment, unset: &self.unset };
+        let latest = upload(&api, &project, wanted, &zip, opens_url).await?;
         let latest = wait_for_pull(&api, latest).await?;
         let size = HumanBytes(latest.code_size);
-        let variables = latest.environment.variables.keys().map(String::as_str);
-        let kept: Vec<_> = variables.filter(|name| !project.environment.contains_key(*name)).collect();
+        let names =
+            latest.environment.variables.keys().map(String::as_str).filter(|it| *it != variables::CHOICES);
+        let kept: Vec<_> = names.filter(|name| !project.environment.contains_key(*name)).collect();
         if !kept.is_empty() {
             let names = kept.join(", ");
             progress.suspend(|| {
@@ -216,7 +219,7 @@ async fn finish(api: &Api, project: &Project, moved: &Alias) -> Result<Option<St
 async fn upload(
     api: &Api,
     project: &Project,
-    unset: &[String],
+    wanted: Wanted<'_>,
     zip: &[u8],
     opens_url: bool,
 ) -> Result<Configuration> {
@@ -228,7 +231,6 @@ async fn upload(
         "MemorySize": project.memory_mb,
         "Layers": project.layers,
         "SnapStart": { "ApplyOn": if project.snap_start { "PublishedVersions" } else { "None" } },
-        "Environment": { "Variables": project.environment },
     });
     let (package_type, mut code) = if let Some(image) = &project.image {
         settings["ImageConfig"] = json!({ "Command": project.command });
@@ -239,20 +241,22 @@ async fn upload(
         ("Zip", json!({ "ZipFile": BASE64_STANDARD.encode(zip) }))
     };
     let Some(old) = if_found::<Configuration>(api.get(&format!("{function}/configuration")).await)? else {
+        settings["Environment"] =
+            json!({ "Variables": wanted.merge(Default::default(), Default::default())? });
         settings["FunctionName"] = json!(project.name);
         settings["PackageType"] = json!(package_type);
         settings["Code"] = code;
-        return api.call(Method::POST, FUNCTIONS, &settings).await;
+        return api.call(Method::POST, FUNCTIONS, &settings).await.map_err(variables::explain);
     };
-    // Variables that were set in another way, such as secrets that don't belong in the project, are kept.
-    let mut variables = old.environment.variables;
-    variables.retain(|name, _| !unset.contains(name));
-    variables.extend(project.environment.clone());
-    settings["Environment"]["Variables"] = json!(variables);
+    let variables =
+        wanted.merge(old.environment.variables, variables::by_alias(api, &project.name).await?)?;
+    settings["Environment"] = json!({ "Variables": variables });
     settings["Description"] = json!(describe(project, &old.description, opens_url));
     settings["RevisionId"] = json!(old.revision_id);
-    let configured: Configuration =
-        api.call(Method::PUT, &format!("{function}/configuration"), &settings).await?;
+    let configured: Configuration = api
+        .call(Method::PUT, &format!("{function}/configuration"), &settings)
+        .await
+        .map_err(variables::explain)?;
     if project.role.is_none() && old.role != configured.role {
         let say = || note!("The new version lacks the role {}, as {PROJECT_FILE} has no `role`.", old.role);
         api.progress.as_ref().map_or_else(say, |progress| progress.suspend(say));

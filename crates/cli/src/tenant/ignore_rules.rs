@@ -111,8 +111,31 @@ impl Rules {
         }
     }
 
+    /// Whether a line of the project's own that spells out `folder` leaves this path out.
+    pub fn leaves_out_of(&self, folder: &str, path: &Path, is_folder: bool) -> bool {
+        let mut matches = self.own.iter().rev().map(|list| list.matched(composed(path), is_folder));
+        matches.find(|found| !found.is_none()).is_some_and(|found| {
+            found.is_ignore() && found.inner().is_some_and(|line| line.original().contains(folder))
+        })
+    }
+
+    /// The paths that follow a `!`, with their wildcards.
+    pub fn included(&self) -> &[PathBuf] {
+        &self.included
+    }
+
+    /// Whether a `!` includes this folder, or all that is in it, by its name. `!*/` names none.
+    pub fn includes_by_name(&self, path: &Path, is_folder: bool) -> bool {
+        let name = path.file_name().unwrap_or_default();
+        let has_all_in_it = || {
+            let pattern = self.includes(&path.join("-"), true).unwrap_or_default();
+            is_folder && pattern.parent().is_some_and(|folder| folder.ends_with(name))
+        };
+        self.includes(path, is_folder).is_some_and(|pattern| pattern.ends_with(name)) || has_all_in_it()
+    }
+
     /// The pattern after the `!` that includes this path, joined to its list's folder.
-    pub fn includes(&self, path: &Path, is_folder: bool) -> Option<PathBuf> {
+    fn includes(&self, path: &Path, is_folder: bool) -> Option<PathBuf> {
         let matched = |list: &'_ List| {
             let pattern = list.matched(composed(path), is_folder).inner()?.original();
             Some(pattern.strip_prefix('!').map(|it| list.path().join(it.trim_start_matches('/'))))

@@ -12,6 +12,7 @@ mod lambda;
 mod logs;
 mod manage;
 mod native;
+mod node_modules;
 mod npm;
 mod npm_lock;
 mod pack;
@@ -22,6 +23,7 @@ mod trial;
 mod triggers;
 mod typescript;
 mod url;
+mod variables;
 mod zip;
 
 use anyhow::Result;

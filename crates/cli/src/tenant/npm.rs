@@ -16,7 +16,7 @@ use super::npm_lock;
 use super::pack::run;
 use crate::files;
 
-const MANIFEST: &str = "package.json";
+pub const MANIFEST: &str = "package.json";
 const LISTS: [&str; 3] = ["dependencies", "optionalDependencies", "peerDependencies"];
 const LOCK: &str = "package-lock.json";
 const FLAGS: [&str; 5] = ["--install-links", "--no-audit", "--no-fund", "--no-save", "--prefix=."];
@@ -35,12 +35,17 @@ const OTHER_TOOLS_FILES: [&str; 8] = [
     "bunfig.toml",
 ];
 
+/// Node reads it only in UTF-8.
+pub fn save_manifest(folder: &Path, stage: &Path) -> Result<()> {
+    let copy = stage.join(MANIFEST);
+    if copy.exists() { save_as_utf8(&folder.join(MANIFEST), &copy) } else { Ok(()) }
+}
+
 pub fn install(folder: &Path, runtime: Runtime, stage: &Path, progress: &ProgressBar) -> Result<()> {
     if !stage.join(MANIFEST).exists() {
         return Ok(());
     }
     let (folder, manifest) = (folder.canonicalize()?, files::read_json::<Value>(&folder.join(MANIFEST))?);
-    save_as_utf8(&folder.join(MANIFEST), &stage.join(MANIFEST))?;
     let wanted: Vec<_> = LISTS.iter().filter_map(|list| manifest[list].as_object()).flatten().collect();
     if wanted.is_empty() && manifest.get("scripts").is_none() && manifest.get("workspaces").is_none() {
         return Ok(());
@@ -51,10 +56,7 @@ pub fn install(folder: &Path, runtime: Runtime, stage: &Path, progress: &Progres
             "the package {name} is outside the project's folder; `npm pack` it into this one, and depend on that file"
         );
     }
-    // This is the project's own folder, unless that is a member of a workspace.
-    let root = PathBuf::from(run(Command::new("npm").arg("prefix").current_dir(&folder))?.trim_end());
-    // npm blanks out any part of a path that looks like a token.
-    let root = folder.ancestors().find(|it| it.iter().count() == root.iter().count()).unwrap_or(&folder);
+    let root = workspace_root(&folder)?;
     let lock = ["npm-shrinkwrap.json", LOCK].iter().map(|name| folder.join(name)).find(|it| it.exists());
     let beside =
         Vec::from_iter(OTHER_TOOLS_FILES.iter().map(|name| folder.join(name)).filter(|it| it.exists()));
@@ -97,6 +99,13 @@ pub fn install(folder: &Path, runtime: Runtime, stage: &Path, progress: &Progres
     // It names the stage, which differs every time.
     _ = fs::remove_file(stage.join("node_modules/.package-lock.json"));
     remove_bin_links(stage)
+}
+
+/// This is the project's own folder, unless that is a member of a workspace.
+pub fn workspace_root(folder: &Path) -> Result<&Path> {
+    let root = PathBuf::from(run(Command::new("npm").arg("prefix").current_dir(folder))?.trim_end());
+    // npm blanks out any part of a path that looks like a token.
+    Ok(folder.ancestors().find(|it| it.iter().count() == root.iter().count()).unwrap_or(folder))
 }
 
 /// npm reads nothing from settings in UTF-16, and does not say so.
@@ -193,7 +202,11 @@ fn check_npm_alone_decides(folder: &Path, root: &Path) -> Result<()> {
     }
     match other_tools_files(folder).first() {
         Some(file) => {
-            bail!("packages are installed with npm, which does not read {}. {advice}", file.display())
+            bail!(
+                "packages are installed with npm, which does not read {}. {advice}. \
+                 Or pack the packages that are installed here, with the line `!node_modules` in {IGNORE_FILE}",
+                file.display()
+            )
         }
         None => Ok(()),
     }

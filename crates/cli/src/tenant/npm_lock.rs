@@ -9,6 +9,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use ring::digest::{SHA1_FOR_LEGACY_USE_ONLY, SHA256, SHA512, digest};
 use serde::Deserialize;
 
+use super::ignore_rules::IGNORE_FILE;
 use crate::files;
 
 /// The locked versions of each package.
@@ -30,6 +31,7 @@ struct Locked {
     resolved: serde_json::Value,
     integrity: String,
     dev: bool,
+    link: bool,
 }
 
 /// `others` are the files of other package managers that lie beside it.
@@ -38,6 +40,15 @@ pub fn check(path: &Path, others: &[PathBuf]) -> Result<()> {
     let by_name = packages.iter().filter_map(|(path, it)| Some((path.rsplit_once("node_modules/")?.1, it)));
     let all = by_name.chain(dependencies.iter().map(|(name, it)| (name.as_str(), it)));
     let deployed: Vec<_> = all.filter(|(_, package)| !package.dev).collect();
+    for (name, Locked { resolved, link, .. }) in &deployed {
+        let target = resolved.as_str().filter(|_| *link).unwrap_or_default();
+        ensure!(
+            !Path::new(target).iter().any(|part| part == "node_modules"),
+            "{} has {name} as a link to {target}, since npm wrote it from another tool's install. Write it again with \
+             node_modules moved away, or pack the packages that are installed here, with the line `!node_modules` in {IGNORE_FILE}",
+            path.display()
+        );
+    }
     deployed.iter().try_for_each(|(_, package)| check_tarball(package, path))?;
     for other in others {
         let theirs = versions_in(other)?;

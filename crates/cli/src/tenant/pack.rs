@@ -15,8 +15,9 @@ use tempfile::TempDir;
 
 use super::ignore_rules::IGNORE_FILE;
 use super::project::Project;
+use super::sources::Copied;
 use super::zip::zip;
-use super::{java, native, npm, python, sources, typescript};
+use super::{java, native, node_modules, npm, python, sources, typescript};
 use crate::files;
 use crate::output::note;
 
@@ -38,7 +39,7 @@ pub fn pack(folder: &Path, project: &Project, progress: &ProgressBar) -> Result<
             copy_sources(folder, project, stage, progress)?;
             java::check_handler(stage, project)?;
         }
-        Language::Other => copy_sources(folder, project, stage, progress)?,
+        Language::Other => _ = copy_sources(folder, project, stage, progress)?,
         Language::Provided => {
             ensure!(
                 folder.join("bootstrap").exists(),
@@ -52,12 +53,26 @@ pub fn pack(folder: &Path, project: &Project, progress: &ProgressBar) -> Result<
             copy_sources(folder, project, stage, progress)?;
         }
         Language::Node => {
-            copy_sources(folder, project, stage, progress)?;
+            let Copied { has_own_packages, .. } = copy_sources(folder, project, stage, progress)?;
             // This must not see the bundle, but esbuild's own errors are reported first.
             let checked = typescript::check_none_is_compiled(stage);
             let bundle = typescript::compile(folder, project.handler(), stage, progress)?;
             checked?;
-            npm::install(folder, project.runtime, stage, progress)?;
+            npm::save_manifest(folder, stage)?;
+            let packages = node_modules::packages_in(stage)?;
+            if has_own_packages {
+                node_modules::check_none_is_missing(stage)?;
+                progress.suspend(|| {
+                    note!(
+                        "Packed node_modules as it is, and installed nothing, as {IGNORE_FILE} includes it."
+                    )
+                });
+            } else {
+                let included = node_modules::SetAside::take(stage)?;
+                npm::install(folder, project.runtime, stage, progress)?;
+                included.put_back(stage)?;
+            }
+            node_modules::check_none_is_cut_off(folder, stage, &packages, has_own_packages)?;
             bundle.iter().try_for_each(|bundle| bundle.refresh(folder, stage, progress))?;
         }
     }
@@ -107,9 +122,10 @@ fn scratch_folder(project: &Path) -> Result<TempDir> {
     in_cache.map_or_else(|| builder.tempdir_in(project), Ok).context("making a folder to pack in")
 }
 
-fn copy_sources(folder: &Path, project: &Project, stage: &Path, progress: &ProgressBar) -> Result<()> {
-    note_left_out("git ignores", &sources::copy(folder, project, stage)?, progress);
-    Ok(())
+fn copy_sources(folder: &Path, project: &Project, stage: &Path, progress: &ProgressBar) -> Result<Copied> {
+    let copied = sources::copy(folder, project, stage)?;
+    note_left_out("git ignores", &copied.ignored, progress);
+    Ok(copied)
 }
 
 pub fn note_left_out(what: &str, ignored: &[PathBuf], progress: &ProgressBar) {

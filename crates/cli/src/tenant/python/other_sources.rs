@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::{env, fs};
 
-use anyhow::{Context, Error, Result, bail};
+use anyhow::{Context, Error, Result, anyhow, bail};
 use ignore::WalkBuilder;
 use toml::{Table, Value};
 
@@ -25,6 +25,8 @@ pub struct OtherSources<'a> {
     index: Option<PathBuf>,
     /// Each with the file that redirects it.
     packages: BTreeMap<String, PathBuf>,
+    /// Those of them that are members of a uv workspace.
+    members: BTreeSet<String>,
     /// The packages that the list names by a URL or a path.
     direct: BTreeSet<String>,
     visited: BTreeSet<String>,
@@ -41,6 +43,7 @@ impl<'a> OtherSources<'a> {
             scratch,
             index: None,
             packages: BTreeMap::new(),
+            members: BTreeSet::new(),
             direct: BTreeSet::new(),
             visited: BTreeSet::new(),
         }
@@ -75,9 +78,19 @@ impl<'a> OtherSources<'a> {
                 }
             })
             .map(|(_, file)| file);
-        match named.or(self.index.as_ref()) {
-            Some(file) => error.context(refusal(file, has_hashes)),
-            None => error,
+        // uv would tell of our constraint as if the project had it.
+        let withheld = withheld_package(&said);
+        let file = withheld.and_then(|name| self.packages.get(name)).or(named).or(self.index.as_ref());
+        match (withheld, file) {
+            (Some(name), _) if self.members.contains(name) || !self.packages.contains_key(name) => anyhow!(
+                "{name} is a package of the workspace, and `deploy` does not find those by name. List the project's dependencies in \
+                 requirements.txt, with the path to that package's folder in place of its name"
+            ),
+            (Some(name), Some(file)) => {
+                anyhow!("{name} was not looked up on the index").context(refusal(file, has_hashes))
+            }
+            (_, Some(file)) => error.context(refusal(file, has_hashes)),
+            (_, None) => error,
         }
     }
 
@@ -207,6 +220,8 @@ impl<'a> OtherSources<'a> {
                 ("sources" | "dependencies", Some(packages)) => {
                     let redirected = packages.iter().filter(|(_, it)| key == "sources" || has_location(it));
                     self.packages.extend(redirected.map(|(name, _)| (package_name(name), file.into())));
+                    let members = packages.iter().filter(|(_, source)| source.get("workspace").is_some());
+                    self.members.extend(members.map(|(name, _)| package_name(name)));
                 }
                 _ if is_source(key) && one_or_many(value).iter().any(is_elsewhere) => {
                     self.index = Some(file.into())
@@ -215,6 +230,13 @@ impl<'a> OtherSources<'a> {
             }
         }
     }
+}
+
+/// The package in uv's complaint about a constraint `NAME<0`.
+fn withheld_package(said: &str) -> Option<&str> {
+    let words =
+        said.split_whitespace().map(|word| word.trim_end_matches([',', '.', '`']).trim_start_matches('`'));
+    words.filter_map(|word| word.strip_suffix("<0")).find(|name| package_name(name) == *name)
 }
 
 fn refusal(file: &Path, has_hashes: bool) -> String {

@@ -1,7 +1,12 @@
 //! Compiles a handler that is written in TypeScript, with esbuild. Like SAM and CDK, it does not check types.
 
 mod checks;
+mod enums;
 mod order;
+mod separate;
+mod statements;
+mod tokens;
+mod waits;
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -15,7 +20,8 @@ use indicatif::ProgressBar;
 use serde_json::Value;
 
 use self::checks::source_of;
-use self::order::Order;
+use self::order::{Order, Plan};
+use self::separate::{Format, Parts};
 use super::ignore_rules::IGNORE_FILE;
 use super::pack::output;
 use crate::files;
@@ -145,25 +151,33 @@ fn run_esbuild(
     progress: &ProgressBar,
 ) -> Result<BTreeSet<PathBuf>> {
     progress.set_message("Compiling TypeScript");
-    let (format, extension) = if *is_module { ("esm", "mjs") } else { ("cjs", "cjs") };
+    let format = if *is_module { Format::Module } else { Format::CommonJs };
     let (folder, bundle, report) = (
         folder.canonicalize()?,
-        stage.join(source.with_extension(extension)),
+        stage.join(source.with_extension(format.extension())),
         stage.with_file_name("report.json"),
     );
-    let esbuild = || {
+    let compiler = |format| {
         let own = folder.join("node_modules/.bin/esbuild");
         let mut esbuild = Command::new(if own.exists() { &own } else { Path::new("npx") });
         if !own.exists() {
             esbuild.args(["--yes", ESBUILD]);
         }
-        esbuild.args(["--bundle", "--packages=external", "--platform=node", "--target=node20"]);
+        esbuild.args(["--platform=node", "--target=node20"]);
         esbuild.args(["--sourcemap", "--keep-names", "--ignore-annotations", "--log-level=warning"]);
-        esbuild.args([format!("--format={format}"), format!("--metafile={}", report.display())]);
+        esbuild.args([
+            format!("--format={}", if format == Format::Module { "esm" } else { "cjs" }),
+            format!("--metafile={}", report.display()),
+        ]);
         esbuild.args(["empty-glob", "call-import-namespace"].map(|it| format!("--log-override:{it}=error")));
-        esbuild.args(COMMON_JS_NAMES.iter().filter(|_| *is_module));
+        esbuild.args(COMMON_JS_NAMES.iter().filter(|_| format == Format::Module));
         // In the project's own folder, where it finds the files that `tsconfig.json` extends.
         esbuild.current_dir(&folder);
+        esbuild
+    };
+    let esbuild = || {
+        let mut esbuild = compiler(format);
+        esbuild.args(["--bundle", "--packages=external"]);
         esbuild
     };
     order::parts_of(&bundle)?.iter().try_for_each(fs::remove_file)?;
@@ -180,7 +194,7 @@ fn run_esbuild(
     checks::check(&text, &inputs, handler, &folder)?;
     inputs.iter().try_for_each(|input| check_input(input, &folder, stage))?;
 
-    if *is_module && Order::of(&text, &found, |_| false).is_some() {
+    if *is_module && !matches!(Order::plan(&text, &found, |_| false), Plan::Whole) {
         // Only its errors tell which modules have an `await` at their top level.
         let mut strict = esbuild();
         strict.args([
@@ -191,8 +205,13 @@ fn run_esbuild(
         ]);
         strict.arg(source).arg(format!("--outfile={}", stage.with_file_name("strict.mjs").display()));
         let errors = String::from_utf8_lossy(&strict.output()?.stderr).into_owned();
-        if let Some(order) = Order::of(&text, &found, |module| errors.contains(&format!("\n    {module}:"))) {
-            order.split(&mut esbuild(), &bundle, &report)?;
+        let awaits = |module: &str| errors.contains(&format!("\n    {module}:"));
+        match Order::plan(&text, &found, awaits) {
+            Plan::Whole => {}
+            Plan::Split(order) => order.split(&mut esbuild(), &bundle, &report)?,
+            Plan::Separate { handler } => {
+                Parts::of(&bundle, &text, &found, handler)?.compile(compiler, &folder, &report, awaits)?
+            }
         }
     }
     // That text in a source can't be told from the helper's calls. If the source defines the name, esbuild changes it.
@@ -201,7 +220,8 @@ fn run_esbuild(
     };
     let has_name = |input| files::read(&folder.join(input)).is_ok_and(has_call);
     let keeps_helper = inputs.iter().any(has_name);
-    for path in order::parts_of(&bundle)?.into_iter().chain([bundle.with_added_extension("map"), bundle]) {
+    let map = Some(bundle.with_added_extension("map")).filter(|map| map.exists());
+    for path in order::parts_of(&bundle)?.into_iter().chain(map).chain([bundle]) {
         if path.extension().is_some_and(|extension| extension == "map") {
             make_map_portable(&path, &folder, stage)?;
         } else if !keeps_helper {
@@ -214,7 +234,9 @@ fn run_esbuild(
 
 /// Refuses any script that lies beside its source, in the project or in a package that the project holds.
 pub fn check_none_is_compiled(stage: &Path) -> Result<()> {
-    for entry in WalkBuilder::new(stage).standard_filters(false).sort_by_file_name(Ord::cmp).build() {
+    let mut walk = WalkBuilder::new(stage);
+    walk.standard_filters(false).filter_entry(|it| it.file_name() != "node_modules");
+    for entry in walk.sort_by_file_name(Ord::cmp).build() {
         check_has_no_source(entry?.path().strip_prefix(stage)?, stage)?;
     }
     Ok(())

@@ -15,7 +15,7 @@ use crate::files;
 use crate::tenant::pack::output;
 
 /// A part's name begins with its bundle's, and this.
-const PART: &str = "-lanternfish-";
+pub const PART: &str = "-lanternfish-";
 const SHARED: &str = "shared-";
 const HASH_LENGTH: usize = 8;
 
@@ -23,36 +23,39 @@ const HASH_LENGTH: usize = 8;
 #[derive(Deserialize)]
 pub struct Report {
     pub inputs: BTreeMap<String, Module>,
-    outputs: BTreeMap<String, Module>,
+    pub outputs: BTreeMap<String, Module>,
 }
 
 #[derive(Default, Deserialize)]
 #[serde(default, rename_all = "camelCase")]
 pub struct Module {
-    imports: Vec<Import>,
+    pub imports: Vec<Import>,
+    pub exports: Vec<String>,
     inputs: Map<String, Value>,
     entry_point: Option<String>,
-    format: Option<String>,
+    pub format: Option<String>,
 }
 
 #[derive(Deserialize)]
-struct Import {
-    path: String,
-    kind: String,
+pub struct Import {
+    pub path: String,
+    /// The specifier that the source has.
+    pub original: Option<String>,
+    pub kind: String,
     #[serde(default)]
-    external: bool,
+    pub external: bool,
     #[serde(default)]
     with: Map<String, Value>,
 }
 
 impl Import {
     /// Data has attributes, and runs nothing.
-    fn is_static(&self) -> bool {
+    pub fn is_static(&self) -> bool {
         self.kind == "import-statement" && self.with.is_empty()
     }
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 enum Step<'a> {
     Package(&'a str),
     Module(&'a str),
@@ -61,21 +64,31 @@ enum Step<'a> {
 /// What must run before each module at which loading begins. The handler's is the first.
 pub struct Order<'a>(Vec<(&'a str, Vec<Step<'a>>)>);
 
+pub enum Plan<'a> {
+    /// The whole bundle has the right order.
+    Whole,
+    Split(Order<'a>),
+    /// Splitting would change what the project means. That is so with a cycle, a computed import, an `import()` of a module whose
+    /// names are known only as it runs, or a module that passes on a package's names, or that `awaits`, for which the next part would not wait.
+    Separate {
+        handler: &'a str,
+    },
+}
+
 impl<'a> Order<'a> {
-    /// `None` if the whole bundle has the right order, or if parts would change more than they mend: with a computed import,
-    /// or an `import()` of a module whose names are known only as it runs.
-    ///
-    /// The parts end at the first module that can't be one: it is in a cycle, passes on a package's names, or `awaits`, for which
-    /// the next part would not wait. The rest stays in the handler's part, and there must then be no `import()`.
-    pub fn of(bundle: &'a str, report: &'a Report, awaits: impl Fn(&str) -> bool) -> Option<Self> {
-        let handler = report.outputs.values().find_map(|output| output.entry_point.as_deref())?;
+    pub fn plan(bundle: &'a str, report: &'a Report, awaits: impl Fn(&str) -> bool) -> Plan<'a> {
+        let Some(handler) = report.outputs.values().find_map(|output| output.entry_point.as_deref()) else {
+            return Plan::Whole;
+        };
         // The report also lists imports that were only for types. The bundle has the others, under each module's name.
         let (mut packages, mut barrels, mut module) = (HashSet::new(), HashSet::new(), "");
+        let mut loaded = Vec::new();
         for line in bundle.lines() {
             module = line.strip_prefix("// ").filter(|it| report.inputs.contains_key(*it)).unwrap_or(module);
             let is_import = ["import ", "} from ", "export * "].iter().any(|start| line.starts_with(start));
             let package = line.rsplit('"').nth(1).filter(|name| is_import && !name.starts_with("node:"));
             packages.extend(package.map(|name| (module, name)));
+            loaded.extend(package.filter(|name| !loaded.contains(name)));
             // esbuild could not find a package's names through a part of its own.
             barrels.extend(line.trim_start().starts_with("__reExport(").then_some(module));
         }
@@ -83,16 +96,15 @@ impl<'a> Order<'a> {
             let modules = report.inputs.keys().map(String::as_str);
             let ends = modules.filter(|it| *it != first && (barrels.contains(it) || awaits(it))).collect();
             let (packages, has_finished) = (packages.clone(), HashMap::new());
-            let mut walk = Walk { report, packages, ends, has_finished, order: Vec::new() };
-            let is_whole = walk.visit(first).is_some();
-            walk.order.truncate(walk.order.len() - usize::from(is_whole));
-            (walk, is_whole)
+            let mut walk = Walk { report, packages, ends, has_finished, order: Vec::new(), can_split: true };
+            walk.visit(first);
+            walk.order.pop();
+            walk
         };
-        let (Walk { order, packages: later, .. }, is_whole) = walk(handler);
-        let is_module = |step: &Step| matches!(step, Step::Module(_));
-        if later.is_empty() && order.is_sorted_by_key(is_module) || !is_whole && !order.iter().any(is_module)
-        {
-            return None;
+        let Walk { order, packages: later, .. } = walk(handler);
+        // It loads all packages first, and prints those of a module that `import()` reaches out of turn.
+        if later.is_empty() && order.starts_with(&Vec::from_iter(loaded.into_iter().map(Step::Package))) {
+            return Plan::Whole;
         }
         let imports = report.inputs.values().flat_map(|module| &module.imports);
         let later = imports.filter(|it| it.kind == "dynamic-import" && !it.external && it.path != handler);
@@ -108,14 +120,11 @@ impl<'a> Order<'a> {
             || later.iter().any(has_no_names)
             || report.inputs.iter().any(imports_itself)
         {
-            return None;
+            return Plan::Separate { handler };
         }
-        let steps = |first| {
-            let (walk, is_whole) = walk(first);
-            // What a later import shares with the rest would get a part, and run out of turn.
-            (is_whole || later.is_empty()).then_some((first, walk.order))
-        };
-        [handler].into_iter().chain(later.iter().copied()).map(steps).collect::<Option<_>>().map(Self)
+        let steps = |first| Some(walk(first)).filter(|walk| walk.can_split).map(|walk| (first, walk.order));
+        let steps = [handler].into_iter().chain(later.iter().copied()).map(steps).collect::<Option<_>>();
+        steps.map_or(Plan::Separate { handler }, |steps| Plan::Split(Self(steps)))
     }
 
     /// Puts the handler's part in the bundle's place, and the others beside it.
@@ -175,31 +184,30 @@ struct Walk<'a> {
     ends: HashSet<&'a str>,
     has_finished: HashMap<&'a str, bool>,
     order: Vec<Step<'a>>,
+    /// It has met no cycle, and none of `ends`.
+    can_split: bool,
 }
 
 impl<'a> Walk<'a> {
-    /// `None` if it meets a cycle, or another end.
-    fn visit(&mut self, module: &'a str) -> Option<()> {
+    fn visit(&mut self, module: &'a str) {
         if let Some(has_finished) = self.has_finished.get(module) {
-            return has_finished.then_some(());
+            self.can_split &= has_finished;
+            return;
         }
         self.has_finished.insert(module, false);
-        let imports = self.report.inputs.get(module)?.imports.iter();
+        let imports = self.report.inputs.get(module).into_iter().flat_map(|module| &module.imports);
         for import in imports.filter(|it| it.is_static()) {
             let path = &*import.path;
             if !import.external {
-                self.visit(path)?;
+                self.visit(path);
             } else if self.packages.contains(&(module, path)) {
                 self.packages.retain(|(_, package)| *package != path);
                 self.order.push(Step::Package(path));
             }
         }
-        if self.ends.contains(module) {
-            return None;
-        }
+        self.can_split &= !self.ends.contains(module);
         self.has_finished.insert(module, true);
         self.order.push(Step::Module(module));
-        Some(())
     }
 }
 
@@ -236,6 +244,6 @@ pub fn parts_of(bundle: &Path) -> Result<Vec<PathBuf>> {
     Ok(parts.map(|entry| entry.path()).collect())
 }
 
-fn stem_of(bundle: &Path) -> Result<&str> {
+pub fn stem_of(bundle: &Path) -> Result<&str> {
     bundle.file_stem().and_then(|stem| stem.to_str()).context("the handler's file has no name")
 }
