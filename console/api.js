@@ -11,6 +11,8 @@ export const region = await (await send("region")).text();
 
 /** The cluster has stopped believing the key, or never did. */
 export class BadKey extends Error {}
+/** The key may not see this, or there is no such thing. It is an answer, and no outage. */
+export class Refused extends Error {}
 
 /** Keeps the signing keys for today and tomorrow, and not the secret, so what a tab remembers expires. */
 export function signIn(id, secret) {
@@ -45,7 +47,8 @@ export async function call(method, path, { query = {}, body, headers, timeoutMs 
   if (response.ok) return response;
   const { message, Message } = await response.json().catch(() => ({}));
   const isKeysFault = /UnrecognizedClient|Signature/.test(response.headers.get("x-amzn-errortype"));
-  throw new (isKeysFault ? BadKey : Error)(message ?? Message ?? `The cluster answered ${response.status}.`);
+  const Kind = isKeysFault ? BadKey : [403, 404].includes(response.status) ? Refused : Error;
+  throw new Kind(message ?? Message ?? `The cluster answered ${response.status}.`);
 }
 
 async function send(url, options, timeoutMs = TIMEOUT_MS) {

@@ -31,7 +31,8 @@ export function deadLetters(name, signal) {
     for (const [id, letter] of letters) rows.set(id, Object.assign(rows.get(id) ?? {}, letter));
     for (const row of rows.values()) {
       if (row.changedAt > askedAt) continue;
-      if (!letters.has(row.id)) row.gone ||= "No longer a dead letter.";
+      // Its store may only be out of reach.
+      if (!letters.has(row.id)) row.gone ||= !page.unread_stores.length && "No longer a dead letter.";
       else if (row.gone) [row.gone, row.problem] = [null, row.changedAt && "It was sent again, and failed again."];
     }
     if ([...rows.values()].filter((row) => row.gone).length > MAX_GONE_ROWS) clearGone();
@@ -51,7 +52,8 @@ export function deadLetters(name, signal) {
     show(
       view,
       all.length > 0 && table(all, columns),
-      all.every((row) => row.gone) && h("p.empty", "No dead letters."),
+      all.every((row) => row.gone) &&
+        h("p.empty", page.unread_stores.length ? "None in the stores that answered." : "No dead letters."),
       h(
         "div.bar.grey",
         `Events waiting or running, in the whole account: ${count(page.queued)}`,
@@ -92,7 +94,7 @@ export function deadLetters(name, signal) {
         button("Delete", row, purge),
       ),
   };
-  every(3000, signal, refresh);
+  every(3000, signal, refresh, { views: [view] });
   return view;
 }
 
@@ -128,5 +130,9 @@ const details = ({ id, payload, error }) => [
 ];
 
 /** Only the start of an error is kept, so it may not parse. */
-const gist = (error) => unescaped(error.match(/"errorMessage": ?"((?:[^"\\]|\\.)*)/)?.[1] ?? error).slice(0, 120);
+function gist(error) {
+  const field = (name) => error.match(new RegExp(String.raw`"${name}": ?"((?:[^"\\]|\\.)*)`))?.[1];
+  return unescaped([field("errorType"), field("errorMessage")].filter(Boolean).join(": ") || error).slice(0, 120);
+}
+
 const unescaped = (json) => json.replace(/\\(u[\da-fA-F]{4}|["\\/bfnrt])/g, (escape) => JSON.parse(`"${escape}"`));

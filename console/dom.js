@@ -1,7 +1,10 @@
 // Making elements and keeping them up to date. A string only ever becomes a text node or an attribute's value.
 
+import { Refused, now } from "./api.js";
+
 const MAX_CHARACTERS = 100_000;
 const SLOW_MS = 5000;
+const RETRY_MS = 2000;
 
 /** `h("a.button", { href }, "text")`. Attributes are optional, and one that is a function is a listener. */
 export const h = (selector, ...rest) => build((tag) => document.createElement(tag), selector, rest);
@@ -40,21 +43,62 @@ function adopt(parent, model) {
   });
 }
 
-/** Runs `task` again and again until `signal` says that its view is gone. The header tells of failures. */
-export async function every(ms, signal, task) {
-  const notice = h("span");
-  const tell = (error) => {
-    notice.textContent = `${error.message} What you see may be out of date.`;
-    if (!signal.aborted) dispatchEvent(new CustomEvent("trouble", { detail: { error, notice } }));
+/**
+ * Runs `task` again and again until `signal` says that its view is gone. While it fails or is late, the header says so,
+ * `views` are greyed out under a label, and `onLost` withdraws whatever must not be shown even so.
+ * @param {number} ms
+ * @param {AbortSignal} signal
+ * @param {() => Promise<unknown>} task
+ * @param {{ views?: Element[], onLost?: () => void }} [shown]
+ */
+export async function every(ms, signal, task, { views = [], onLost } = {}) {
+  const [notice, label] = [h("span"), h("p.unread")];
+  let readAt;
+  const lose = (error) => {
+    if (signal.aborted) return;
+    const reason = error.message.replace(/(?<![.!?])$/, ".");
+    const age = readAt ? `Last read at ${clock(readAt)}.` : "This could not be read.";
+    const isAnswer = error instanceof Refused && views.length > 0;
+    notice.textContent = `${reason} What you see may be out of date.`;
+    label.textContent = isAnswer ? reason : age;
+    views[0]?.before(label);
+    views.forEach((view) => markStale(view, label, true));
+    onLost?.();
+    if (isAnswer) notice.remove();
+    else dispatchEvent(new CustomEvent("trouble", { detail: { error, notice } }));
   };
+  const clear = () => {
+    notice.remove();
+    label.remove();
+    views.forEach((view) => markStale(view, label, false));
+  };
+  signal.addEventListener("abort", clear);
   while (!signal.aborted) {
-    const pause = new Promise((resolve) => setTimeout(resolve, ms));
-    const slow = setTimeout(() => notice.isConnected || tell(new Error("The cluster is slow to answer.")), SLOW_MS);
-    await task().then(() => notice.remove(), tell);
+    const began = performance.now();
+    const slow = setTimeout(() => notice.isConnected || lose(new Error("The cluster is slow to answer.")), SLOW_MS);
+    let period = ms;
+    try {
+      await task();
+      readAt = now();
+      clear();
+    } catch (error) {
+      lose(error);
+      period = error instanceof Refused ? Math.max(ms, SLOW_MS) : Math.min(ms, RETRY_MS);
+    }
     clearTimeout(slow);
-    await pause;
+    await new Promise((resolve) => setTimeout(resolve, began + period - performance.now()));
   }
-  notice.remove();
+}
+
+/** For each view, the reads that are failing. */
+const failing = new WeakMap();
+
+function markStale(view, read, isStale) {
+  const reads = failing.get(view) ?? new Set();
+  failing.set(view, reads);
+  if (isStale) reads.add(read);
+  else reads.delete(read);
+  view.classList.toggle("stale", reads.size > 0);
 }
 
 /** `columns` maps a heading to what an item shows under it. A heading that starts with # is over numbers. */

@@ -1,6 +1,6 @@
 // A tenant's live figures: gathering them, and their charts.
 
-import { get } from "./api.js";
+import { get, now } from "./api.js";
 import { HISTORY_S, chart, forgetOld } from "./chart.js";
 import { clock, h, milliseconds, sum } from "./dom.js";
 
@@ -11,6 +11,7 @@ export class Figures {
   /** From Unix seconds to the limits as they then were, and the tallies by function. */
   #seconds = new Map();
   #until = 0;
+  #isLost = false;
 
   async refresh() {
     const { counted_from, counted_until, tallies, limits } = await get("figures", {
@@ -25,15 +26,26 @@ export class Figures {
         this.#seconds.set(second, { limits: limits.findLast((it) => it.from <= second), tallies: fresh });
     }
     this.#until = counted_until;
+    this.#isLost = false;
     forgetOld(this.#seconds, counted_until);
+  }
+
+  /** Until the next refresh, nothing is known of the present. */
+  lose() {
+    this.#isLost = true;
   }
 
   /** Nothing was counted before the console was opened, which a new chart had better say. */
   note() {
     const first = Math.min(...this.#seconds.keys());
     return (
+      !this.#isLost &&
       first > this.#until - HISTORY_S &&
-      h("small.grey", this.#seconds.size ? `counting since ${clock(first * 1000)}` : "starting to count…")
+      h(
+        "small.grey",
+        this.#seconds.size ? `counting since ${clock(first * 1000)}` : "starting to count…",
+        " (“Last hour” shows what came before)",
+      )
     );
   }
 
@@ -52,26 +64,38 @@ export class Figures {
         limit: name ? (reserved(name) ?? limits?.unreserved) : limits?.concurrency,
       };
     };
-    return new Map([...this.#seconds].map(([second, known]) => [second, point(known)]));
+    const points = new Map([...this.#seconds].map(([second, known]) => [second, point(known)]));
+    // A chart calls its last point "now".
+    const present = this.#isLost ? Math.max(this.#until, Math.floor(now() / 1000)) : this.#until - 1;
+    return points.size && !points.has(present) ? points.set(present, {}) : points;
   }
 
-  /** The time that `lastMinute` covers, which is shorter if counting has only just begun. */
+  /** The time that `lastMinute` covers, which is shorter if counting has only just begun, or was interrupted. */
   lastMinuteInWords() {
-    const first = Math.min(...[...this.#seconds.keys()].filter((second) => second >= this.#until - 60));
-    return first > this.#until - 60 && first < Infinity ? `since ${clock(first * 1000)}` : "in the last minute";
+    const seconds = this.#recent().map(([second]) => second);
+    const first = Math.min(...seconds);
+    const time = first > this.#until - 60 && first < Infinity ? `since ${clock(first * 1000)}` : "in the last minute";
+    const missing = this.#until - first - seconds.length;
+    return missing > 0 ? `${time}, without ${missing} s that were not counted` : time;
   }
 
-  /** By function: what it did in the last minute, and what it is running now. */
+  /** Gives what a function did in the last minute, and what it is running now. A figure that is not known is left out. */
   lastMinute() {
-    const recent = [...this.#seconds].filter(([second]) => second >= this.#until - 60);
+    const recent = this.#recent();
     const byName = Map.groupBy(
       recent.flatMap(([, { tallies }]) => [...tallies]),
       ([name]) => name,
     );
-    const running = (name) => this.#seconds.get(this.#until - 1)?.tallies.get(name)?.running;
-    return new Map(
-      [...byName].map(([name, all]) => [name, { ...total(all.map(([, it]) => it)), running: running(name) }]),
-    );
+    const present = this.#seconds.get(this.#until - 1)?.tallies;
+    return (name) =>
+      recent.length > 0 && {
+        ...total(byName.get(name)?.map(([, tally]) => tally) ?? []),
+        running: present?.has("") ? (present.get(name)?.running ?? 0) : null,
+      };
+  }
+
+  #recent() {
+    return this.#isLost ? [] : [...this.#seconds].filter(([second]) => second >= this.#until - 60);
   }
 }
 

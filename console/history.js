@@ -35,6 +35,12 @@ export class TimeRange extends EventTarget {
     this.dispatchEvent(new Event("change"));
   }
 
+  /** Going back undoes it. @type {(from: number, until: number) => void} */
+  zoom = (from, until) => {
+    history.pushState(null, "", location.href);
+    this.choice = { from, until };
+  };
+
   /** In Unix seconds, or null while the live figures are shown. */
   get bounds() {
     const { last, from, until } = this.choice;
@@ -62,7 +68,11 @@ export function pastCharts(range, name, signal, redraw) {
   const [grid, note, bar] = [h("div.charts"), h("small.grey"), controls(range)];
   /** @type {Element[]} */
   let livePlots = [];
-  let [functions, reading] = [new Map(), new AbortController()];
+  /** Null until the range has been read. @type {Map<string, object> | null} */
+  let functions = null;
+  let reading = new AbortController();
+  /** What shows its figures. @type {Element[]} */
+  let views = [];
 
   /** @param {AbortSignal} isStale */
   const read = async (isStale) => {
@@ -76,9 +86,7 @@ export function pastCharts(range, name, signal, redraw) {
     const span = Math.max(1, Math.ceil((until - from) / period) - 1);
     const points = new Map(Array.from({ length: span + 1 }, (_, x) => [from + x * period, IDLE]));
     for (const point of answer.points) points.set(point.time, point);
-    /** @type {(from: number, until: number) => void} */
-    const zoom = (from, until) => (range.choice = { from, until });
-    plots.forEach((plot) => plot.draw(points, { first: from, period, span, total, zoom }));
+    plots.forEach((plot) => plot.draw(points, { first: from, period, span, total, zoom: range.zoom }));
     show(note, `Each point is ${length(period)}. Drag over a chart to zoom in.`, warning(answer.gaps ?? []));
     functions = new Map();
     for (const it of list.functions) functions.set(it.name, it);
@@ -90,25 +98,30 @@ export function pastCharts(range, name, signal, redraw) {
     const { bounds } = range;
     const isBackwards = bounds && bounds.from >= bounds.until;
     bar.update();
-    functions = new Map();
+    functions = null;
     plots.forEach((plot) => plot.draw(new Map(), null));
     grid.replaceChildren(...(bounds ? plots : livePlots));
     show(note, isBackwards ? "The range must start before it ends." : bounds && "Reading…");
     const until = AbortSignal.any([signal, reading.signal]);
     // A long range changes slowly, and costs more to read.
-    if (bounds && !isBackwards)
-      every(Math.max(REFRESH_MS, (bounds.until - bounds.from) / 10), until, () => read(until));
+    if (!bounds || isBackwards) return;
+    const onLost = () => functions || show(note);
+    every(Math.max(REFRESH_MS, (bounds.until - bounds.from) / 10), until, () => read(until), { views, onLost });
   };
   range.addEventListener("change", () => (start(), redraw()), { signal });
   return {
     isLive: () => !range.bounds,
-    functions: () => functions,
+    names: () => [...(functions?.keys() ?? [])],
+    /** @param {string} name */
+    totalsOf: (name) => functions && (functions.get(name) ?? IDLE),
     /**
      * The elements to show, which hold the live charts until a range is chosen.
      * @param {Element[]} live
+     * @param {Element[]} others that show the range's figures too
      */
-    around(live) {
+    around(live, ...others) {
       livePlots = live;
+      views = [grid, ...others];
       start();
       return [h("div.bar.range", note, bar.elements), grid];
     },

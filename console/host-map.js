@@ -31,9 +31,13 @@ export function hostMap(hosts, hostsInRegion) {
 
 function square({ host, worker, state, seats, resident, running }, hasRoom) {
   const shade = SHADES.filter((share) => running / seats > share).length;
-  const load = seats ? `\n${running} running and ${resident} resident, of ${seats} seats` : "";
+  const load = seats && state !== "silent" ? `\n${running} running and ${resident} resident, of ${seats} seats` : "";
   const title = `Host ${host}${worker ? ` on ${worker}` : ""}: ${AILMENTS[state] ?? state}${load}`;
-  return h(state === "serving" ? `i.shade-${shade}` : `i.${state}`, { title }, hasRoom && h("span", running));
+  return h(
+    state === "serving" ? `i.shade-${shade}` : `i.${state}`,
+    { title },
+    hasRoom && state !== "silent" && h("span", running),
+  );
 }
 
 export function legend() {

@@ -10,7 +10,7 @@ const MAX_RUN_MS = 910_000;
 export function testInvoke(name, signal, forms) {
   if (!forms.has(name)) forms.set(name, form(name));
   const qualifier = forms.get(name).querySelector("select");
-  every(5000, signal, async () => {
+  const refresh = async () => {
     const [versions, aliases] = await versionsAndAliases(name);
     const names = [...aliases.map((it) => it.Name), ...versions.map((it) => it.Version)];
     // `deploy` points an alias, by default `live`, at the code that the CLI and the URL run.
@@ -20,7 +20,8 @@ export function testInvoke(name, signal, forms) {
       [...new Set([...names, chosen])].map((name) => h("option", name)),
     );
     qualifier.value = chosen;
-  });
+  };
+  every(5000, signal, refresh, { views: [qualifier] });
   return forms.get(name);
 }
 

@@ -51,7 +51,7 @@ function follow(list, read, line, signal) {
   let query = { newest: true };
   const placeholder = list.firstChild;
   const isAtEnd = () => list.scrollTop + list.clientHeight >= list.scrollHeight - 20;
-  every(1000, signal, async () => {
+  const refresh = async () => {
     // A full list starts again from the newest page, but not while somebody is reading further up.
     const isFull = list.children.length > MOST_LINES;
     if (isFull && !isAtEnd()) return;
@@ -67,7 +67,8 @@ function follow(list, read, line, signal) {
     list.append(...rows(page, read, line, query));
     query = { newest: true, arrived_since: page.arrived };
     if (wasAtEnd) list.scrollTop = list.scrollHeight;
-  });
+  };
+  every(1000, signal, refresh, { views: [list] });
 }
 
 /** A page's lines, with a button on the side on which the read goes on. */

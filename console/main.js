@@ -1,6 +1,6 @@
 // Signing in and out, and choosing the view.
 
-import { BadKey, get, isSignedIn, region, signIn, signOut } from "./api.js";
+import { BadKey, Refused, get, isSignedIn, region, signIn, signOut } from "./api.js";
 import { badge, every, h } from "./dom.js";
 import { operatorView } from "./operator.js";
 import { tenantView } from "./tenant.js";
@@ -21,7 +21,9 @@ function enter() {
   const entered = new AbortController();
   const until = AbortSignal.any([session.signal, entered.signal]);
   every(2000, until, async () => {
-    const account = await get("account");
+    const account = await get("account").catch((error) => {
+      throw error instanceof Refused ? new BadKey(error.message) : error;
+    });
     if (!until.aborted) showAccount(account);
     entered.abort();
   });

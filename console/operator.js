@@ -6,6 +6,9 @@ import { badge, clock, count, every, h, panel, show, sum, table } from "./dom.js
 import { ailments, hostMap, hostsOf, legend } from "./host-map.js";
 
 const MAX_ROWS = 8;
+/** What replaces a cell's state while the cluster's status can't be read. */
+const UNREAD = { isUnread: true, live: null, rate: null, running: null, resident: null };
+const unread = ({ host, worker }) => ({ host, worker, state: "unknown" });
 
 export function operatorView(signal) {
   const [title, map, busiest, backlogs, takeovers] = ["div.title", "div", "div", "div", "div"].map((tag) => h(tag));
@@ -15,13 +18,13 @@ export function operatorView(signal) {
     chart("Events", { queued: ["violet", "queued"], dead: ["red", "dead"] }),
   ];
   const [points, changes] = [new Map(), []];
-  let [before, shards] = [[], []];
+  let [before, shards, hosts] = [[], [], []];
 
-  every(1000, signal, async () => {
+  const readStatus = async () => {
     const status = await get("status");
     const workers = new Map(Object.entries(status.workers).flatMap(([name, hosts]) => hosts.map((id) => [id, name])));
     const cells = status.partitions.map((partition, index) => describe(partition, workers, before[index]));
-    const hosts = cells.flatMap((cell) => cell.hosts);
+    hosts = cells.flatMap((cell) => cell.hosts);
     const isNew = (cell, index) => before[index] && before[index].epoch !== cell.epoch;
     changes.unshift(
       ...cells.filter(isNew).map(({ id, epoch, owner }) => ({ id, epoch, owner, from: before[id].owner, at: now() })),
@@ -44,13 +47,34 @@ export function operatorView(signal) {
         "None since this page was opened.",
       ),
     );
-  });
-  every(1000, signal, async () => {
+  };
+  const loseStatus = () => {
+    const cells = before.map((cell) => ({ ...cell, ...UNREAD, hosts: cell.hosts.map(unread) }));
+    note(points, cells, shards);
+    plots.forEach((plot) => plot.draw(points));
+    show(title, h("h1", "Cells"), badge("cells and hosts: not known"));
+    if (cells.length)
+      show(
+        map,
+        h(
+          "div.scrolls.cells",
+          cellTable(cells, hosts.length, () => false),
+        ),
+        legend(),
+      );
+    show(busiest, h("p.empty", "Not known."));
+  };
+  every(1000, signal, readStatus, { views: [map, takeovers], onLost: loseStatus });
+
+  const readBacklogs = async () => {
     ({ shards } = await get("backlogs"));
     show(backlogs, backlogTable(shards));
-  });
+  };
+  every(1000, signal, readBacklogs, { views: [backlogs], onLost: () => (shards = []) });
+
   const health = h("div.bar", { role: "group", "aria-label": "Nodes" });
-  every(2000, signal, async () => show(health, nodeBadges((await get("nodes")).nodes)));
+  const readNodes = async () => show(health, nodeBadges((await get("nodes")).nodes));
+  every(2000, signal, readNodes, { onLost: () => show(health, badge("nodes: not known")) });
   const below = [
     panel("Busiest tenants", busiest),
     panel("Event backlogs", backlogs),
@@ -94,7 +118,7 @@ function summary({ tenants, moving_tenants }, cells, hosts) {
   return [
     share(cells, "cells", (cell) => cell.live?.serving),
     share(hosts, "hosts", (host) => host.condition === "serving"),
-    badge(`${count(sum(cells, (cell) => cell.seats))} seats`),
+    badge(`${cells.every((cell) => cell.live) ? "" : "at least "}${count(sum(cells, (cell) => cell.seats))} seats`),
     badge(`${count(tenants)} ${tenants === 1 ? "tenant" : "tenants"}`),
     moving_tenants.length > 0 && badge(`${count(moving_tenants.length)} moving`, "amber"),
   ];
@@ -112,8 +136,14 @@ function nodeBadges(nodes) {
 }
 
 function cellTable(cells, hostsInRegion, hasChanged) {
-  const state = ({ live }) =>
-    !live ? badge("no answer", "red") : live.serving ? badge("serving", "green") : badge("not granting", "orange");
+  const state = ({ live, isUnread }) =>
+    isUnread
+      ? badge("not known")
+      : !live
+        ? badge("no answer", "red")
+        : live.serving
+          ? badge("serving", "green")
+          : badge("not granting", "orange");
   return table(cells, {
     Cell: (cell) => h("b", cell.id),
     Owner: (cell) => h(hasChanged(cell) ? "span.amber" : "span", cell.owner ?? "nobody"),
@@ -134,7 +164,8 @@ function busiestTable(cells) {
     "#Cell": (it) => it.id,
     "#Running": (it) => [count(it.running), h("progress", { value: it.running, max: top[0].running })],
   };
-  return table(top, columns, "Nothing is running.");
+  if (cells.every((cell) => cell.live)) return table(top, columns, "Nothing is running.");
+  return [top.length > 0 && table(top, columns), h("p.empty", "Cells that gave no answer are left out.")];
 }
 
 const backlogTable = (shards) =>

@@ -48,7 +48,7 @@ export function triggers(name, signal) {
     // The next poll tries again, and tells of a failure.
     refresh().catch(() => {});
   };
-  every(3000, signal, refresh);
+  every(3000, signal, refresh, { views: [view] });
   return view;
 }
 

@@ -15,7 +15,7 @@ export async function versionsAndAliases(name) {
 
 export function versions(name, signal) {
   const view = h("div.scrolls");
-  every(5000, signal, async () => {
+  const refresh = async () => {
     const [versions, aliases] = await versionsAndAliases(name);
     const shares = Map.groupBy(aliases.flatMap(sharesOf), (share) => share.version);
     const templates = new Map();
@@ -35,7 +35,8 @@ export function versions(name, signal) {
       Description: (it) => h("span.wraps", it.Description),
     };
     show(view, table(versions, columns));
-  });
+  };
+  every(5000, signal, refresh, { views: [view] });
   return view;
 }
 

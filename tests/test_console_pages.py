@@ -88,3 +88,43 @@ def test_a_deleted_functions_log_is_shown_with_no_error(page, tenant):
     expect(page.get_by_role("log")).to_contain_text("hello")
     eventually(lambda: page.title() and len(statuses) > 2)
     assert 404 not in statuses and "not found" not in page.content()
+
+
+def test_every_function_can_be_reached_and_one_that_fails_comes_first(page, tenant):
+    names = [f"f{number:02}" for number in range(53)]
+    for name in names:
+        deploy(tenant, name)
+    sign_in(page, tenant)
+    until_counting(page)
+    links = page.locator("table", has=page.get_by_role("columnheader", name="Runtime")).get_by_role("link")
+
+    def is_first(name, *events):
+        for event in events:
+            tenant.invoke(name, event)
+        expect(links.first).to_have_text(name)
+
+    is_first("f50", {}, {})
+    is_first("f52", {"fail": "no"})
+    page.get_by_label("Order").select_option("Most invokes")
+    is_first("f50", {}, {})
+    page.get_by_label("Order").select_option("By name")
+    expect(links).to_have_text(names[:50])
+    page.get_by_role("button", name="Show more").click()
+    expect(links).to_have_text(names)
+
+
+def test_going_back_keeps_the_search_and_undoes_a_zoom(page, tenant):
+    deploy(tenant)
+    sign_in(page, tenant, "?last=3600")
+    page.get_by_label("Find a function").fill("check")
+    page.get_by_role("link", name="checkout").click()
+    expect(page.get_by_text("Each point is")).to_be_visible()
+    plot = page.get_by_role("figure", name="Invokes").locator("svg")
+    plot.drag_to(plot, source_position={"x": 20, "y": 20}, target_position={"x": 120, "y": 20})
+    expect(page.get_by_label("Time range")).to_have_value("custom")
+
+    page.go_back()
+    expect(page.get_by_label("Time range")).to_have_value("3600")
+    page.go_back()
+
+    expect(page.get_by_label("Find a function")).to_have_value("check")
