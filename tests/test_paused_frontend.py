@@ -176,3 +176,52 @@ def test_what_was_sent_after_a_pause_is_not_charged_for_it(one_frontend):
         cluster.signal(frontend, signal.SIGCONT)
 
     assert [after_its_handshake.result(), send_by_http1(idle, request)] == [200, 200]
+
+
+@pytest.mark.parametrize("uses_tls", [False, True])
+def test_a_fresh_request_does_not_hide_the_age_of_those_before_it(one_frontend, uses_tls):
+    cluster, tenant, frontend = one_frontend
+    client = Http2(connect(cluster, uses_tls))
+
+    cluster.signal(frontend, signal.SIGSTOP)
+    eventually(lambda: is_stopped(frontend))
+    early = client.start(tenant.sign("POST", INVOKE))
+    time.sleep(3)
+    client.start(tenant.sign("POST", INVOKE))
+    cluster.signal(frontend, signal.SIGCONT)
+
+    assert client.finish(early).status == 503
+
+
+def test_a_large_request_that_comes_with_the_end_of_its_handshake_is_charged_for_its_wait(one_frontend):
+    cluster, tenant, frontend = one_frontend
+    request = tenant.sign("POST", INVOKE, json.dumps({"padding": "x" * 400_000}).encode())
+    lines = request.headers.items() + [
+        ("Host", urlsplit(request.url).netloc),
+        ("Content-Length", len(request.body)),
+    ]
+    head = f"POST {INVOKE} HTTP/1.1\r\n" + "".join(f"{name}: {value}\r\n" for name, value in lines)
+    incoming, outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+    trust = ssl.create_default_context(cafile=cluster.dir / "secrets/ca.pem")
+    tls = trust.wrap_bio(incoming, outgoing, server_hostname="localhost")
+
+    with dial(cluster.endpoints[0]) as connection, ThreadPoolExecutor() as pool:
+
+        def finish(step):
+            while True:
+                try:
+                    return step()
+                except ssl.SSLWantReadError:
+                    connection.sendall(outgoing.read())
+                    incoming.write(connection.recv(1 << 16) or pytest.fail("the front-end hung up"))
+
+        finish(tls.do_handshake)
+        tls.write(f"{head}\r\n".encode() + request.body)
+        cluster.signal(frontend, signal.SIGSTOP)
+        eventually(lambda: is_stopped(frontend))
+        sent = pool.submit(connection.sendall, outgoing.read())
+        time.sleep(3)
+        cluster.signal(frontend, signal.SIGCONT)
+        sent.result()
+
+        assert finish(tls.read).startswith(b"HTTP/1.1 503")

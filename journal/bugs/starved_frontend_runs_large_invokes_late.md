@@ -17,6 +17,9 @@ With HTTP/2, bytes are as old as the stalls before them until the socket is foun
 
 None of those was built.
 
+**A bug of that fix,** which a model found by testing it: TLS empties the socket before it passes anything on. So the socket counted as empty too soon, and a fresh HTTP/2 request hid the age of those before it. Emptiness is now judged above TLS.
+For the same reason a handshake ends at our last messages of it, and not at the last read.
+
 **Test:** `tests/test_paused_frontend.py`, over HTTP/1.1 and HTTP/2, with and without TLS, by the API and by a URL. With 0.4.0, `brief_pauses` and `test_pauses_during_one_upload_add_up` fail.
 With the load above, none of 1,200 invokes ran, in eight rounds. With 0.4.0 some ran in about two rounds of three.
 

@@ -56,7 +56,9 @@ pub struct Socket {
     /// Until then the kernel would say that its newest bytes are under a tick old, so the requests of one read share one question.
     fresh_until: Instant,
     last_read: Mark,
-    read_before_last: Mark,
+    /// What `last_read` was at the last write, and at the last write that a read has followed.
+    last_write: Mark,
+    answered_write: Mark,
     /// No request that is still to be parsed was sent before this.
     start: Mark,
     /// Set from a stall until the socket is next found empty: the earliest that its bytes may have come.
@@ -80,7 +82,8 @@ impl Socket {
             descriptor,
             fresh_until: opened.at,
             last_read: opened,
-            read_before_last: opened,
+            last_write: opened,
+            answered_write: opened,
             start: opened,
             // It waited to be accepted, which this thread's stalls don't show.
             backlog_since: (age >= MIN_STALL && unread_bytes(socket) > 0).then_some(opened.at),
@@ -111,7 +114,8 @@ impl Socket {
         // A busy thread is a little late for every piece of a slow upload, which costs that client nothing.
         let has_held_up = unread >= MIN_STALL || !unread.is_zero() && unread_bytes(socket) >= BLOCKING_BYTES;
         let held_up = self.last_read.held_up + if has_held_up { unread } else { Duration::ZERO };
-        self.read_before_last = std::mem::replace(&mut self.last_read, Mark { at: now, held_up });
+        self.last_read = Mark { at: now, held_up };
+        self.answered_write = self.last_write;
 
         let stalled = stalls.recent(now);
         if !stalled.is_zero() || unread >= MIN_STALL {
@@ -157,9 +161,17 @@ impl Connection {
         self.update_socket(|socket| socket.start = Mark { at: Instant::now(), ..socket.last_read });
     }
 
-    /// A client sends no request before its last message of the handshake, which the last read brought.
+    /// A client sends no request before its last messages of the handshake, which answer ours.
     pub fn note_handshake(&self) {
-        self.update_socket(|socket| socket.start = socket.read_before_last);
+        self.update_socket(|socket| socket.start = socket.answered_write);
+    }
+
+    /// For a read above TLS that must wait. TLS itself may empty the socket before it passes anything on.
+    pub(super) fn note_nothing_to_read(&self) {
+        // A task that has used up its turn is told to wait, though its socket may be full.
+        if tokio::task::coop::has_budget_remaining() {
+            self.update_socket(|socket| socket.backlog_since = None);
+        }
     }
 
     /// For the bytes that were just read: the earliest that they may have come, if a stall makes that doubtful.
@@ -202,6 +214,10 @@ impl<S> TimedSocket<S> {
     pub fn new(socket: S, connection: &Rc<Connection>, stalls: &Rc<Stalls>) -> Self {
         Self { socket, connection: connection.clone(), stalls: stalls.clone() }
     }
+
+    fn note_write(&self) {
+        self.connection.update_socket(|socket| socket.last_write = socket.last_read);
+    }
 }
 
 impl<S: AsyncRead + OverTcp + Unpin> AsyncRead for TimedSocket<S> {
@@ -213,11 +229,7 @@ impl<S: AsyncRead + OverTcp + Unpin> AsyncRead for TimedSocket<S> {
         }
         let read = Pin::new(socket).poll_read(cx, buffer);
         if read.is_pending() {
-            // A task that has used up its turn is told to wait, though its socket may be full.
-            let is_empty = tokio::task::coop::has_budget_remaining();
-            let unchanged =
-                |it: Socket| Socket { backlog_since: it.backlog_since.filter(|_| !is_empty), ..it };
-            connection.socket.set(before.map(unchanged));
+            connection.socket.set(before);
         }
         read
     }
@@ -225,6 +237,7 @@ impl<S: AsyncRead + OverTcp + Unpin> AsyncRead for TimedSocket<S> {
 
 impl<S: AsyncWrite + Unpin> AsyncWrite for TimedSocket<S> {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.note_write();
         Pin::new(&mut self.socket).poll_write(cx, bytes)
     }
 
@@ -233,6 +246,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for TimedSocket<S> {
         cx: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
+        self.note_write();
         Pin::new(&mut self.socket).poll_write_vectored(cx, slices)
     }
 

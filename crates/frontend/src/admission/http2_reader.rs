@@ -75,7 +75,7 @@ impl Http2Reader {
                 }
             } else {
                 let start = buffer.filled().len();
-                ready!(self.queue.poll_socket(socket, cx, buffer))?;
+                ready!(self.queue.poll_socket(socket, connection, cx, buffer))?;
                 let read = &buffer.filled()[start..];
                 if read.is_empty() || self.try_turn(connection, read) {
                     reads.delay.set(Duration::ZERO);

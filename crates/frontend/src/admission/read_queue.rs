@@ -97,7 +97,7 @@ impl ReadQueue {
     ) -> Poll<io::Result<usize>> {
         let mut space = [MaybeUninit::uninit(); READ_CHUNK_BYTES];
         let mut chunk = ReadBuf::uninit(&mut space);
-        ready!(self.poll_socket(socket, cx, &mut chunk))?;
+        ready!(self.poll_socket(socket, connection, cx, &mut chunk))?;
         self.push(chunk.filled(), connection.backlog_since());
         Poll::Ready(Ok(chunk.filled().len()))
     }
@@ -105,11 +105,15 @@ impl ReadQueue {
     pub fn poll_socket(
         &mut self,
         socket: &mut (impl AsyncRead + Unpin),
+        connection: &Connection,
         cx: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
         let read = Pin::new(socket).poll_read(cx, buffer);
-        self.behind_since.take_if(|_| read.is_pending());
+        if read.is_pending() {
+            self.behind_since = None;
+            connection.note_nothing_to_read();
+        }
         read
     }
 
