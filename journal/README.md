@@ -170,7 +170,6 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [fetched_seed_repeats_in_clones](bugs/fetched_seed_repeats_in_clones.md): A seed that can't be told from a setting repeats in clones
 - [frozen_machine_exceeds_limit](bugs/frozen_machine_exceeds_limit.md): A machine that is frozen with its clock can take a function over its limit
 - [frozen_owner_serves_old_configuration](bugs/frozen_owner_serves_old_configuration.md): An owner that is frozen with its clock can answer from old configuration
-- [ignoring_a_packages_folder_emptied_the_package](bugs/ignoring_a_packages_folder_emptied_the_package.md): Ignoring a Python package's folder emptied the package, and two ignored files still got through
 - [install_scripts_lack_hidden_files](bugs/install_scripts_lack_hidden_files.md): A project's install script can't run a hidden file
 - [kafka_record_holds_up_its_partition](bugs/kafka_record_holds_up_its_partition.md): A Kafka record that was too large for an invoke held up its partition
 - [kernel_locks_are_shared](bugs/kernel_locks_are_shared.md): A tenant can slow others' starts through the kernel's locks
@@ -221,7 +220,6 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [timeout_includes_cold_start](bugs/timeout_includes_cold_start.md): The timeout includes a cold start, where Lambda's does not
 - [two_members_cannot_start_alone](bugs/two_members_cannot_start_alone.md): Once two of three etcd members have stopped, two can't start again
 - [two_tenants_take_all_pids](bugs/two_tenants_take_all_pids.md): Tenants that grow in the same moment can take all of the pids that tenants share
-- [typescript_module_imports_run_out_of_order](bugs/typescript_module_imports_run_out_of_order.md): A TypeScript ES project's packages ran before the modules that it imports first
 - [unknown_role_may_invoke_everything](bugs/unknown_role_may_invoke_everything.md): A mistyped role gave more rights than the right one
 - [unsent_lines_go_with_their_worker](bugs/unsent_lines_go_with_their_worker.md): A worker that lost its disk lost its unsent lines
 - [upload_fails_on_busy_bucket](bugs/upload_fails_on_busy_bucket.md): An upload failed on a busy bucket, and waited long for a hung one
@@ -290,6 +288,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [compile_cache_breaks_commented_import](bugs/compile_cache_breaks_commented_import.md): `import()` failed in a cached Node module if a comment came before its parenthesis
 - [compiling_ahead_runs_out_of_memory](bugs/compiling_ahead_runs_out_of_memory.md): Compiling ahead took a Node template over its memory
 - [console_faults](bugs/console_faults.md): Seven faults of the console
+- [console_shows_zeroes_for_unread_figures](bugs/console_shows_zeroes_for_unread_figures.md): The console showed zeroes and green badges for what it could not read
 - [controls_orderly_restart_fails_changes](bugs/controls_orderly_restart_fails_changes.md): A control node's orderly restart failed the changes under way
 - [core_limit_can_be_lowered](bugs/core_limit_can_be_lowered.md): A function could lower its limit on core dumps
 - [cpu_share_test_needed_a_fast_client](bugs/cpu_share_test_needed_a_fast_client.md): The test of control's CPU shares needed a fast client
@@ -325,6 +324,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [deploy_hides_why_program_cannot_start](bugs/deploy_hides_why_program_cannot_start.md): The reason why a program can't be run was not logged
 - [deploy_ignores_commit_in_pdm_lock](bugs/deploy_ignores_commit_in_pdm_lock.md): `deploy` ignored a lock
 - [deploy_ignores_locked_version](bugs/deploy_ignores_locked_version.md): `deploy` ignored locked versions
+- [deploy_ignores_request_for_node_modules](bugs/deploy_ignores_request_for_node_modules.md): `deploy` ignored `!node_modules`, and put code live without its packages
 - [deploy_installs_strangers_dependency](bugs/deploy_installs_strangers_dependency.md): `deploy` installed a stranger's package in place of a private dependency
 - [deploy_installs_strangers_package](bugs/deploy_installs_strangers_package.md): `deploy` installed a stranger's package in place of a private one
 - [deploy_keeps_removed_role](bugs/deploy_keeps_removed_role.md): A role that was removed from the file stayed
@@ -430,6 +430,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [idle_sandboxes_burn_cpu](bugs/idle_sandboxes_burn_cpu.md): A frozen sandbox kept the kernel sending probes
 - [idle_template_init_burns_cpu](bugs/idle_template_init_burns_cpu.md): An idle template kept its init busy
 - [idle_vanished_host_blocks_next_owner](bugs/idle_vanished_host_blocks_next_owner.md): A host that vanished without runs was charged by the next owner
+- [ignoring_a_packages_folder_emptied_the_package](bugs/ignoring_a_packages_folder_emptied_the_package.md): Ignoring a Python package's folder emptied the package, and two ignored files still got through
 - [image_loses_linked_folders](bugs/image_loses_linked_folders.md): An image silently lost a linked `/etc` or `/opt/extensions`, and sparse files
 - [image_without_its_workdir_never_starts](bugs/image_without_its_workdir_never_starts.md): An image whose layers lack its `WORKDIR` never started
 - [indirect_clock_seeds_repeat](bugs/indirect_clock_seeds_repeat.md): A seed from something that follows the clock repeated in clones
@@ -681,6 +682,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [socket_errors_escape_memory_limit](bugs/socket_errors_escape_memory_limit.md): Queued ICMP errors escaped the memory limit
 - [sockets_are_not_counted_without_root](bugs/sockets_are_not_counted_without_root.md): Without root, a sandbox's sockets could pass its memory limit
 - [split_typescript_ran_callbacks_between_modules](bugs/split_typescript_ran_callbacks_between_modules.md): A split TypeScript bundle ran callbacks between its modules
+- [staging_variable_goes_live](bugs/staging_variable_goes_live.md): A variable that was deployed to one alias reached the others
 - [stale_revision_reopens_url](bugs/stale_revision_reopens_url.md): An outdated RevisionId reopened a URL
 - [stalled_link_times_out_stream](bugs/stalled_link_times_out_stream.md): A stream that the platform held up was said to have timed out
 - [stalled_uploads_fill_a_proxys_share](bugs/stalled_uploads_fill_a_proxys_share.md): Behind a load balancer, one stranger could get every tenant's larger calls refused
@@ -734,6 +736,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [two_tenants_book_the_same_seats](bugs/two_tenants_book_the_same_seats.md): Booked seats went to another tenant
 - [two_tests_assumed_no_stall](bugs/two_tests_assumed_no_stall.md): Two tests of the sandbox assumed that their thread never stalls
 - [typescript_bundle_changes_what_code_means](bugs/typescript_bundle_changes_what_code_means.md): A TypeScript bundle renamed classes, and lost computed imports and decorators' types
+- [typescript_module_imports_run_out_of_order](bugs/typescript_module_imports_run_out_of_order.md): A TypeScript ES project's packages ran before the modules that it imports first
 - [typescript_module_reads_another_folders_file](bugs/typescript_module_reads_another_folders_file.md): Bundling changed what a TypeScript project's modules mean
 - [udp_buffers_escape_memory_limit](bugs/udp_buffers_escape_memory_limit.md): Unfinished UDP datagrams escaped the memory limit
 - [unaccepted_connections_escape_memory_limit](bugs/unaccepted_connections_escape_memory_limit.md): Unaccepted connections escaped the memory limit
