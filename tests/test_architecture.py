@@ -4,6 +4,7 @@ import graphlib
 import re
 import sys
 import tomllib
+from pathlib import Path
 
 from harness import BINARY, ROOT, run
 
@@ -53,6 +54,18 @@ def test_every_metric_has_its_line_of_help():
     sources = [path for path in ROOT.glob("crates/*/src/**/*.rs") if ROOT / "crates/lab" not in path.parents]
     used = {name for path in sources for name in re.findall(r'"lanternfish_(\w+)"', path.read_text())}
     assert used == described, "mend metric_help.txt, and run `WRITE_DOCS=1 cargo test -p cli metric_help`"
+
+
+def test_a_test_is_expected_to_fail_only_by_a_known_bugs_symptom():
+    """Any other mark, or a `KnownBug` that is raised or caught by hand, lets a broken test pass for the bug."""
+    exempt = {ROOT / "tests/harness/known_bugs.py", ROOT / "tests/harness/__init__.py", Path(__file__)}
+    sources = {
+        path: path.read_text() for folder in ("tests", "audit") for path in ROOT.glob(f"{folder}/**/*.py")
+    }
+    sources = {str(path): text for path, text in sources.items() if path not in exempt}
+
+    assert [name for name, text in sources.items() if re.search(r"xfail|KnownBug", text)] == []
+    assert [name for name, text in sources.items() if "known_bug(" in text and "symptom(" not in text] == []
 
 
 def test_a_known_bugs_mark_accepts_nothing_but_its_symptom(tmp_path):
