@@ -190,6 +190,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [metrics_and_internal_names_are_readable](bugs/metrics_and_internal_names_are_readable.md): Metrics need no key, and functions resolve internal names
 - [moving_tenant_gets_503](bugs/moving_tenant_gets_503.md): A tenant that is moving can get 503
 - [old_images_cannot_open_their_output](bugs/old_images_cannot_open_their_output.md): Images with an old glibc, or none, could not open `/dev/stdout`
+- [older_deploys_variable_looks_shared](bugs/older_deploys_variable_looks_shared.md): A variable that 0.4.0 deployed to one alias can be taken for a shared one
 - [replacing_workers_makes_every_frontend_unready](bugs/replacing_workers_makes_every_frontend_unready.md): Replacing the workers made every front-end unready
 - [scaling_in_then_owner_restart_stops_partition](bugs/scaling_in_then_owner_restart_stops_partition.md): A scale-in, and then the owner's restart, stopped a partition
 - [worker_at_reused_address_gets_no_invoke](bugs/worker_at_reused_address_gets_no_invoke.md): A new worker at a former worker's address got no invoke

@@ -1,6 +1,7 @@
 """What a deploy sets is for its alias alone. What is set on the function in another way is for all."""
 
 import pytest
+from harness import known_bug, symptom
 from test_commands import answer_with, cli, folder  # noqa: F401
 
 # ruff: noqa: F811
@@ -74,3 +75,16 @@ def test_a_variable_that_an_older_release_gave_another_alias_stops_the_deploy(de
 
 def test_variables_that_fit_only_without_the_list_of_them_are_refused_with_its_name(deploy):
     assert "adds LANTERNFISH_DEPLOYED" in deploy("live", DB="x" * 4080)
+
+
+@known_bug("older_deploys_variable_looks_shared")
+def test_what_an_older_release_gave_an_alias_stays_its_own_once_its_file_drops_it(deploy, client):
+    deploy("live")
+    add(client, FAKE="1")
+    client.create_alias(**SHOP, Name="staging", FunctionVersion=client.publish_version(**SHOP)["Version"])
+    deploy("staging")
+
+    live = deploy("live")
+
+    symptom(live == {"FAKE": "1"}, live)
+    assert live == {}
