@@ -52,6 +52,17 @@ A worker had two cores and 600 MB, and another program left 3 MB of that. Four h
 
 **A wrong guess:** that the first row would show the bug, as it had on a disk that reads 8 MB ahead. This one reads 128 KB ahead, so a page fault cost far less, and the disk had to be slower for the same wait.
 
+## On cgroup v2
+
+These ran once each in the emulator, on Debian's Linux 6.1 with systemd.
+
+| As | What | Result |
+|---|---|---|
+| An ordinary user | An invoke; the guard's locked memory; its killing of each run at its own time; its own death | Passed |
+| Root | `tests/vm/units`, with the slice, the worker's `memory.min` and all three protections in `doctor` | Passed, after one fix |
+
+`doctor` had failed there. It built its sandbox in the cgroup of whatever ran it, and now asks systemd for one, as `up` does for a worker. No machine's memory was filled in the emulator.
+
 ## What is left
 
 Without root the guard has no real-time priority, so a busy machine can delay it as it does any process that mostly sleeps. A cgroup of version 1 that has no `cpu.rt_runtime_us` denies it to root too, so the guard steps out of [the one that `up` makes](cluster-cgroup.md).

@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::net::{SocketAddr, TcpListener};
+use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -23,6 +24,7 @@ const SLOWEST_SYNC: Duration = Duration::from_millis(25);
 
 /// Checks the machine whose folder is `dir`, or, if there is none, that `lanternfish up` would work there.
 pub async fn run(dir: &Path) -> Result<()> {
+    enter_own_cgroup()?;
     let dir = std::path::absolute(dir)?;
     let nearest = dir.ancestors().find(|folder| folder.exists()).unwrap_or(&dir);
     let scratch =
@@ -69,6 +71,16 @@ pub async fn run(dir: &Path) -> Result<()> {
     report.want("other machines", other_machines(&machine).await);
     ensure!(report.problems == 0, "{} problem(s) would keep nodes from running here", report.problems);
     Ok(())
+}
+
+/// Where a worker would get a cgroup from systemd, this command starts again in one. Its shell's can hold no sandbox.
+fn enter_own_cgroup() -> Result<()> {
+    const HAS_ENTERED: &str = "LANTERNFISH_DOCTOR_HAS_CGROUP";
+    if !linux::cgroup::is_managed_by_systemd() || std::env::var_os(HAS_ENTERED).is_some() {
+        return Ok(());
+    }
+    let mut again = linux::in_own_cgroup(&crate::files::this_program()?);
+    Err(again.args(std::env::args_os().skip(1)).env(HAS_ENTERED, "1").exec()).context("running systemd-run")
 }
 
 #[derive(Default)]
