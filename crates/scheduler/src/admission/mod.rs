@@ -1,50 +1,46 @@
-//! Admission by latency alone: an adaptive limit on each version's runs, as in Netflix's gradient limiter, before a CoDel queue.
+//! Admission by measured pressure: a run begins only if there is a core for it. `docs/overload.md` states the rules.
 //!
-//! The limit shrinks while runs take over twice as long as they do at best, and grows otherwise. It needs no reading of the kernel's.
+//! The kernel shares cores equally among runs, so too many of them all finish late together. A tenant may therefore have
+//! only about twice as many runnable threads as the `cores` that it really gets. Further runs are held in order of arrival,
+//! and refused at once if their version's `costs` say that the queue is too long. A run that sleeps counts for nothing. `samples`
+//! tell which runs do, and until a run has been sampled it counts as its version's last runs did.
+
+mod cores;
+mod costs;
+mod samples;
+mod tuning;
 
 use std::collections::{BTreeSet, VecDeque};
+use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
 use controller::CpuReading;
+use cores::Cores;
+use costs::Costs;
 use lease::Time;
 use lease::table::Table;
-use model::{Version, VersionId};
+use lease::tuning::queue_timeout;
+use model::{TenantId, Version, VersionId};
 use protocol::CoreQueue;
+use samples::Tracked;
+pub use samples::{RunSample, SampleRequest};
+use tuning::*;
 
 use crate::{SandboxId, Seat, Wait};
 
-/// In runs.
-const FIRST_LIMIT: u32 = 8;
-const TOLERANCE: u32 = 2;
-/// The baseline rises by one part in this many in each window, so that it follows a function that has become slower.
-const BASELINE_DRIFT: u32 = 200;
-const MIN_WINDOW: Duration = Duration::from_millis(50);
-/// A queue that has not been empty for a quarter of the timeout lets invokes wait only this long.
-const STANDING_WAIT: Duration = Duration::from_millis(90);
-
-#[derive(Clone, Debug, Default, Hash)]
+/// It holds nothing back until it has had a [`CpuReading`], so never on a worker whose sandboxes are simulated.
+#[derive(Clone, Debug, Default)]
 pub struct Admission {
-    is_measured: bool,
+    cores: Cores,
     lanes: Table<VersionId, Lane>,
-    /// With when its run began.
-    sandboxes: Table<SandboxId, (VersionId, Option<Time>)>,
+    sandboxes: Table<SandboxId, Tracked>,
+    /// The versions that have held runs.
     holding: BTreeSet<VersionId>,
+    sampling: samples::Budget,
+    next_pruning: Time,
 }
 
-#[derive(Clone, Debug, Default, Hash)]
-struct Lane {
-    timeout: Duration,
-    limit: u32,
-    running: u32,
-    held: VecDeque<(Ready, Time)>,
-    holding_since: Time,
-    baseline: Option<Duration>,
-    window_began: Time,
-    window_total: Duration,
-    window_runs: u32,
-    window_peak: u32,
-}
-
+/// A run that has its sandbox.
 #[derive(Clone, Copy, Debug, Hash)]
 pub struct Ready {
     pub seat: Seat,
@@ -55,48 +51,64 @@ pub struct Ready {
     pub deadline: Time,
 }
 
-#[derive(Clone, Copy, Debug)]
-pub struct SampleRequest {
-    pub sandbox: SandboxId,
-    pub max_threads: usize,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub struct RunSample {
-    pub cpu_time: Duration,
-    pub runnable_threads: usize,
+/// One version's runs.
+#[derive(Clone, Debug)]
+struct Lane {
+    tenant: TenantId,
+    timeout: Duration,
+    costs: Costs,
+    /// How many of its threads are taken to be runnable.
+    load: f64,
+    /// With when each was held. Synchronous invokes come before events. Each has a seat, which bounds the queue.
+    held: VecDeque<(Ready, Time)>,
+    sandboxes: u32,
+    last_began: Time,
+    /// The last stretch of time in which its queue kept filling up.
+    full: Option<(Time, Time)>,
 }
 
 impl Admission {
     pub fn set_reading(&mut self, reading: &CpuReading) {
-        self.is_measured = reading.cores > 0.0;
+        self.cores.set_reading(reading);
     }
 
-    pub fn has_room(&self, version: VersionId, _cold: usize, is_event: bool, _: Time) -> bool {
-        !is_event || !self.is_holding(version)
+    /// Whether another invoke may join the queue, in which `cold` others still wait for sandboxes.
+    pub fn has_room(&self, version: VersionId, cold: usize, is_event: bool, now: Time) -> bool {
+        let Some(lane) = self.pressed_lane(version, now) else { return true };
+        let waiting = cold + lane.held.len();
+        let may_begin = self.may_begin(lane, is_event, now);
+        if is_event {
+            return may_begin && lane.held.is_empty();
+        }
+        waiting == 0 && may_begin || waiting < self.places(lane, lane.patience(now), now)
     }
 
+    /// Begins the run and returns true, or else holds it.
     pub fn enter(&mut self, version: VersionId, run: Ready, now: Time) -> bool {
-        let Some(lane) = self.lanes.get_mut(&version) else { return true };
-        if lane.held.is_empty() && lane.running < lane.limit {
-            self.begin(version, run.sandbox, now);
+        let Some(lane) = self.lanes.get(&version) else { return true };
+        let place = lane.held.partition_point(|(other, _)| other.is_event <= run.is_event);
+        if place == 0 && self.may_begin(lane, run.is_event, now) {
+            self.begin(run.sandbox, now);
             return true;
         }
-        if self.holding.insert(version) {
-            lane.holding_since = now;
-        }
-        lane.held.push_back((run, now));
+        self.lane(version).held.insert(place, (run, now));
+        self.holding.insert(version);
         false
     }
 
+    /// Begins a held run, if one may. Events go last, and of the rest, one of the version with the least load goes first.
     pub fn release(&mut self, now: Time) -> Option<Ready> {
-        let version = *self.holding.iter().find(|id| self.lanes[id].running < self.lanes[id].limit)?;
-        let (mut run, since) = self.take(version, 0);
+        let firsts = self.holding.iter().map(|id| (*id, &self.lanes[id], self.lanes[id].held[0]));
+        let (version, ..) = firsts
+            .filter(|(_, lane, (run, _))| self.may_begin(lane, run.is_event, now))
+            .min_by_key(|(_, lane, (run, since))| (run.is_event, lane.load as u32, *since))?;
+        let (mut run, since) = self.take_held(version, 0);
         run.wait.for_core = now - since;
-        self.begin(version, run.sandbox, now);
+        self.begin(run.sandbox, now);
         Some(run)
     }
 
+    /// Another sandbox of such a version would only add to the wait.
     pub fn is_holding(&self, version: VersionId) -> bool {
         self.holding.contains(&version)
     }
@@ -109,89 +121,113 @@ impl Admission {
         self.holding.iter().map(|&version| self.held(version)).sum()
     }
 
-    pub fn versions_to_review(&mut self, _: Time) -> Vec<VersionId> {
-        self.holding.iter().copied().collect()
+    /// The versions whose queues need to be reviewed. It is to be called once in each heartbeat.
+    pub fn versions_to_review(&mut self, now: Time) -> Vec<VersionId> {
+        if now >= self.next_pruning {
+            self.next_pruning = now + COST_MEMORY / 4;
+            self.lanes.retain(|_, lane| lane.sandboxes > 0 || now - lane.last_began < COST_MEMORY);
+            self.lanes.values_mut().for_each(|lane| lane.costs.forget_if_old(now));
+            self.cores.prune(now);
+        }
+        let mut versions = self.holding.clone();
+        versions.iter().for_each(|version| self.cores.note_holding(self.lanes[version].tenant, now));
+        if self.cores.may_any_be_pressed(now) {
+            let is_recent = |lane: &Lane| lane.load > 0.0 || now - lane.last_began < COST_MEMORY;
+            let recent = self.lanes.iter().filter(|(_, lane)| is_recent(lane));
+            versions.extend(recent.filter(|(_, it)| self.cores.is_pressed(it.tenant, now)).map(|(id, _)| id));
+        }
+        versions.into_iter().collect()
     }
 
-    pub fn most_waiting(&self, _: VersionId, _: Time) -> usize {
-        usize::MAX
+    /// How many invokes may go on waiting. Those beyond it joined the queue before its length was known.
+    pub fn most_waiting(&self, version: VersionId, now: Time) -> usize {
+        let Some(lane) = self.pressed_lane(version, now) else { return usize::MAX };
+        let places = self.places(lane, lane.burst_patience() * PATIENCE_ONCE_QUEUED, now);
+        places.max(self.may_begin(lane, false, now).into())
     }
 
-    pub fn take_hopeless(&mut self, version: VersionId, _: usize, now: Time) -> Option<Ready> {
+    /// Takes out the last held run that has waited too long, or that is beyond the first `most`.
+    pub fn take_hopeless(&mut self, version: VersionId, most: usize, now: Time) -> Option<Ready> {
         let lane = self.lanes.get(&version)?;
-        let interval = (lane.timeout / 4).min(Duration::from_millis(1500));
-        let longest = if now - lane.holding_since > interval { STANDING_WAIT } else { interval };
-        (now - lane.held.front()?.0.arrived > longest).then(|| self.take(version, 0).0)
+        let is_stuck = now - lane.last_began >= STUCK_AFTER;
+        let has_waited_too_long = |&(run, since): &(Ready, Time)| {
+            let (budget, waited) = (run.deadline - run.arrived, now - run.arrived);
+            match run.is_event {
+                true => now - since >= MAX_EVENT_HOLD,
+                false => {
+                    is_stuck && waited >= queue_timeout(budget) || now - since >= (run.deadline - since) / 2
+                }
+            }
+        };
+        let last = lane.held.len().checked_sub(1)?;
+        let place = if last >= most { last } else { lane.held.iter().rposition(has_waited_too_long)? };
+        Some(self.take_held(version, place).0)
     }
 
-    pub fn report(&mut self, _: VersionId, _: usize, _: Time) -> Option<CoreQueue> {
-        None
+    /// What to tell the owner, if the version's invokes had better go elsewhere.
+    pub fn report(&mut self, version: VersionId, cold: usize, now: Time) -> Option<CoreQueue> {
+        let lane = self.pressed_lane(version, now)?;
+        let is_full = !self.has_room(version, cold, false, now);
+        let (behind_runs, each) = self.queue_times(lane, now);
+        let wait = behind_runs + each * (cold + lane.held.len() + 1) as f64;
+        let wait = Duration::try_from_secs_f64(wait).unwrap_or_default();
+        if is_full {
+            let full = &mut self.lane(version).full;
+            let since = full.filter(|&(_, last)| now - last < STANDING_AFTER).map_or(now, |(since, _)| since);
+            *full = Some((since, now));
+        }
+        (is_full || wait >= MIN_REPORTED_WAIT).then_some(CoreQueue { version, wait, is_full })
     }
 
-    pub fn track(&mut self, id: SandboxId, version: &Version, _: Duration, _: Time) {
-        if self.is_measured {
-            let new = || Lane { timeout: version.timeout(), limit: FIRST_LIMIT, ..Lane::default() };
-            self.lanes.entry(version.id).or_insert_with(new);
-            self.sandboxes.insert(id, (version.id, None));
+    fn may_begin(&self, lane: &Lane, is_event: bool, now: Time) -> bool {
+        let is_paced = lane.costs.hidden_s() > 0.0;
+        if is_paced && self.cores.is_ahead_of_pace(lane.tenant, now) {
+            return false;
+        }
+        // A function that needs little does not wait for its tenant's others.
+        if lane.load < 1.0 && lane.costs.weight() <= LIGHT_WEIGHT {
+            return true;
+        }
+        let (cores, load) = (self.cores.of(lane.tenant), self.cores.load_of(lane.tenant));
+        // With more load than this, a run would be delayed by more than so many seconds.
+        let tolerable = |delay_s: f64| cores * (1.0 + delay_s / lane.costs.unhindered_s());
+        if lane.load == 0.0 {
+            return load + 1.0 <= tolerable(lane.burst_patience())
+                || load < 0.5 && cores >= MIN_CORES_FOR_ANY_RUN;
+        }
+        // Runs that are paced wake in bursts. To stop for each of those would leave a gap, and so make the next.
+        let paced = if is_paced { PACED_BACKLOG_S / lane.costs.hidden_s() } else { 0.0 };
+        let limit = (cores * THREADS_PER_CORE.max(paced) + 1.0).min(tolerable(lane.longest_delay_s()));
+        let limit = if is_event { limit.min(cores * THREADS_PER_CORE_FOR_EVENTS) } else { limit };
+        load + lane.costs.weight().max(1.0) <= limit || load + MAX_IDLE_CORES < cores
+    }
+
+    /// How many invokes could be in the queue, if the last were to be delayed by no more than `patience` seconds.
+    fn places(&self, lane: &Lane, patience: f64, now: Time) -> usize {
+        match self.queue_times(lane, now) {
+            (_, 0.0) => usize::MAX,
+            (behind_runs, each) => ((patience - behind_runs) / each) as usize,
         }
     }
 
-    pub fn forget(&mut self, id: SandboxId) {
-        if let Some((version, Some(_))) = self.sandboxes.remove(&id) {
-            self.lane(version).running -= 1;
-        }
+    /// In seconds, an invoke's delay is the first, plus the second for each place in the queue up to its own.
+    fn queue_times(&self, lane: &Lane, now: Time) -> (f64, f64) {
+        let part = (lane.load + 1.0) / (self.cores.load_of(lane.tenant) + 1.0);
+        let (cost, width) = (lane.costs.settled_s(), lane.costs.width());
+        let each = cost / (self.cores.of(lane.tenant) * part);
+        let paced = if lane.costs.hidden_s() > 0.0 { self.cores.lead(lane.tenant, now) } else { 0.0 };
+        ((each * lane.load / width).max(paced) - cost / width, each)
     }
 
-    pub fn end(&mut self, id: SandboxId, now: Time) {
-        let Some((version, began)) = self.sandboxes.get_mut(&id) else { return };
-        let (version, Some(began)) = (*version, began.take()) else { return };
-        let lane = self.lane(version);
-        lane.running -= 1;
-        lane.window_total += now - began;
-        lane.window_runs += 1;
-        let mean = lane.window_total / lane.window_runs;
-        if now - lane.window_began < MIN_WINDOW.max(mean / 2) {
-            return;
-        }
-        let baseline = lane.baseline.map_or(mean, |best| mean.min(best + best / BASELINE_DRIFT));
-        lane.baseline = Some(baseline);
-        let limit = f64::from(lane.limit);
-        let gradient = (baseline * TOLERANCE).div_duration_f64(mean).clamp(0.5, 1.0);
-        if gradient < 1.0 {
-            lane.limit = (limit * gradient).max(1.0) as u32;
-        } else if 2 * lane.window_peak >= lane.limit {
-            lane.limit += limit.sqrt() as u32;
-        }
-        lane.window_began = now;
-        lane.window_total = Duration::ZERO;
-        lane.window_runs = 0;
-        lane.window_peak = lane.running;
+    /// Nobody is refused on an estimate alone. The tenant must have been seen to be short of cores.
+    fn pressed_lane(&self, version: VersionId, now: Time) -> Option<&Lane> {
+        self.cores
+            .may_any_be_pressed(now)
+            .then(|| self.lanes.get(&version))?
+            .filter(|lane| self.cores.is_pressed(lane.tenant, now))
     }
 
-    pub fn wants_final_cpu(&self, _: SandboxId) -> bool {
-        false
-    }
-
-    pub fn note_final_cpu(&mut self, _: SandboxId, _: Duration, _: Time) {}
-
-    pub fn sample_interval(&self) -> Duration {
-        Duration::from_secs(1)
-    }
-
-    pub fn samples_due(&mut self, _: Time) -> Vec<SampleRequest> {
-        Vec::new()
-    }
-
-    pub fn sampled(&mut self, _: SampleRequest, _: RunSample, _: Time) {}
-
-    fn begin(&mut self, version: VersionId, id: SandboxId, now: Time) {
-        self.sandboxes.insert(id, (version, Some(now)));
-        let lane = self.lane(version);
-        lane.running += 1;
-        lane.window_peak = lane.window_peak.max(lane.running);
-    }
-
-    fn take(&mut self, version: VersionId, place: usize) -> (Ready, Time) {
+    fn take_held(&mut self, version: VersionId, place: usize) -> (Ready, Time) {
         let held = &mut self.lane(version).held;
         let run = held.remove(place).expect("the caller names a held run");
         if held.is_empty() {
@@ -202,5 +238,45 @@ impl Admission {
 
     fn lane(&mut self, version: VersionId) -> &mut Lane {
         self.lanes.get_mut(&version).expect("a version that has a sandbox has a lane")
+    }
+}
+
+impl Lane {
+    fn new(version: &Version, now: Time) -> Self {
+        Self {
+            tenant: version.tenant,
+            timeout: version.timeout(),
+            costs: Costs::default(),
+            load: 0.0,
+            held: VecDeque::new(),
+            sandboxes: 0,
+            last_began: now,
+            full: None,
+        }
+    }
+
+    /// For how many seconds an invoke may be delayed, in the queue and in the kernel together.
+    fn burst_patience(&self) -> f64 {
+        MAX_DELAY_S.max(self.costs.unhindered_s()).min(self.longest_delay_s())
+    }
+
+    fn longest_delay_s(&self) -> f64 {
+        self.timeout.as_secs_f64() * DELAY_PER_TIMEOUT
+    }
+
+    /// A long queue absorbs a burst. One that stays full only adds to everybody's wait, so it is kept short, as in CoDel.
+    fn patience(&self, now: Time) -> f64 {
+        let is_standing = self
+            .full
+            .is_some_and(|(since, last)| last - since >= STANDING_AFTER && now - last < STANDING_AFTER);
+        let short = STANDING_DELAY_S.max(STANDING_DELAY_IN_RUNS * self.costs.unhindered_s());
+        self.burst_patience().min(if is_standing { short } else { f64::INFINITY })
+    }
+}
+
+/// The model checker, which needs this, gives no readings. So there are no estimates to tell its states apart.
+impl Hash for Admission {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.holding.iter().for_each(|version| self.lanes[version].held.hash(state));
     }
 }

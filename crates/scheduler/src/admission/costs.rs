@@ -1,0 +1,121 @@
+//! What a version's runs have lately needed of the CPU.
+
+use lease::Time;
+
+use super::tuning::*;
+
+#[derive(Clone, Debug)]
+pub struct Costs {
+    /// The mean number of threads that still wanted a core when their run was no longer [brief](BRIEF).
+    weight: f64,
+    /// The same, over those runs alone that had any.
+    width: f64,
+    /// A sandbox's first run may load and compile much, which says nothing of how fast a queue will move.
+    first_runs: MeanCost,
+    later_runs: MeanCost,
+    /// The mean seconds of CPU that a run used after it had been seen asleep.
+    after_sleep_s: f64,
+    measured_at: Time,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct MeanCost {
+    cpu_s: f64,
+    runs: f64,
+}
+
+impl Default for Costs {
+    fn default() -> Self {
+        Self {
+            weight: FIRST_WEIGHT,
+            width: 1.0,
+            first_runs: MeanCost::default(),
+            later_runs: MeanCost::default(),
+            after_sleep_s: 0.0,
+            measured_at: Time(0),
+        }
+    }
+}
+
+impl Costs {
+    /// For how many runnable threads a run counts until it has been sampled.
+    pub fn weight(&self) -> f64 {
+        in_steps(self.weight)
+    }
+
+    /// The same, where even brief runs must take turns. Each counts for the part of a round of samples that it would fill.
+    pub fn weight_under_pressure(&self) -> f64 {
+        let before_sleep_s = self.settled_s() - self.hidden_s();
+        in_steps(self.weight.max((before_sleep_s / QUICK_ROUND.as_secs_f64()).min(1.0)))
+    }
+
+    pub fn width(&self) -> f64 {
+        self.width
+    }
+
+    /// The seconds of CPU of a run in a sandbox that has run before, or zero if that is not known.
+    pub fn settled_s(&self) -> f64 {
+        self.later_runs.mean_s()
+    }
+
+    /// For how long a run would compute if it had the cores to itself, or zero if that is not known.
+    pub fn unhindered_s(&self) -> f64 {
+        let runs = if self.later_runs.runs > 0.0 { self.later_runs } else { self.first_runs };
+        runs.mean_s() / self.width
+    }
+
+    /// The seconds of CPU for which a run is paced, because they may come when it has stopped counting as load.
+    pub fn hidden_s(&self) -> f64 {
+        match self.after_sleep_s {
+            ..MIN_HIDDEN_S => 0.0,
+            // A sample may come late in a run, and miss some.
+            after_sleep_s => self.settled_s().clamp(after_sleep_s, 2.0 * after_sleep_s),
+        }
+    }
+
+    /// A run had so many runnable threads when it was first sampled, or none because it was brief.
+    pub fn note_threads(&mut self, threads: f64) {
+        approach(&mut self.weight, threads);
+        if threads > 0.0 {
+            approach(&mut self.width, threads);
+        }
+    }
+
+    pub fn note_cpu(&mut self, cpu_s: f64, runs: f64, is_first_run: bool, now: Time) {
+        self.measured_at = now;
+        let mean = if is_first_run { &mut self.first_runs } else { &mut self.later_runs };
+        let kept = (COST_WINDOW / (mean.runs + runs)).min(1.0);
+        mean.cpu_s = (mean.cpu_s + cpu_s) * kept;
+        mean.runs = (mean.runs + runs) * kept;
+    }
+
+    pub fn note_cpu_after_sleep(&mut self, cpu_s: f64) {
+        approach(&mut self.after_sleep_s, cpu_s);
+    }
+
+    /// A version that is refused for its cost would otherwise never get to show that it has become cheaper.
+    pub fn forget_if_old(&mut self, now: Time) {
+        if now - self.measured_at >= COST_MEMORY {
+            *self = Self { weight: self.weight, measured_at: now, ..Self::default() };
+        }
+    }
+}
+
+impl MeanCost {
+    fn mean_s(self) -> f64 {
+        if self.runs > 0.0 { self.cpu_s / self.runs } else { 0.0 }
+    }
+}
+
+/// Moves a moving average. It reaches zero, since arithmetic on the tiniest numbers is slow.
+fn approach(average: &mut f64, sample: f64) {
+    const NEGLIGIBLE: f64 = 1e-6;
+    let moved = *average + (sample - *average) * GAIN;
+    *average = if moved < NEGLIGIBLE { 0.0 } else { moved };
+}
+
+/// Rounds down, so that sums of weights are exact and those of sleeping runs are nothing.
+fn in_steps(weight: f64) -> f64 {
+    const STEPS: f64 = 64.0;
+    f64::from((weight * STEPS) as u32) / STEPS
+}
