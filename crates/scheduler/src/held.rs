@@ -8,7 +8,7 @@ use lease::tuning::TYPICAL_CPU_TIME;
 use model::VersionId;
 use protocol::{HostEvent, MAX_CORE_QUEUES, Refusal};
 
-use crate::{Failure, RunSample, SampleRequest, SandboxId, Scheduler, WorkerEffect};
+use crate::{Failure, RunEnd, RunSample, SampleRequest, SandboxId, Scheduler, WorkerEffect};
 
 impl Scheduler {
     /// A quota protects the other tenants, so they need not wait for its tenant's starts. But those take the kernel's locks
@@ -28,9 +28,15 @@ impl Scheduler {
     }
 
     /// To be called just before [`finish`](Self::finish). It reads the sandbox's CPU time only for a run that was sampled.
-    pub fn note_run_cpu(&mut self, id: SandboxId, cpu_time: impl FnOnce() -> Duration, now: Time) {
+    pub fn note_run_cpu(
+        &mut self,
+        id: SandboxId,
+        cpu_time: impl FnOnce() -> Duration,
+        end: RunEnd,
+        now: Time,
+    ) {
         if self.admission.wants_final_cpu(id) {
-            self.admission.note_final_cpu(id, cpu_time(), now);
+            self.admission.note_final_cpu(id, cpu_time(), end == RunEnd::TimedOut, now);
         }
     }
 

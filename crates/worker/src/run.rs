@@ -303,7 +303,7 @@ impl<B: Backend> Worker<B> {
         self.step(|state, out| {
             state.entries.get_mut(&id).expect("a sandbox in use is never destroyed").body =
                 Body::Idle(sandbox);
-            state.note_run_cpu(id, now);
+            state.note_run_cpu(id, end, now);
             state.scheduler.finish(lease, id, end, now, out);
         });
         now

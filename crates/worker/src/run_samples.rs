@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use scheduler::{RunSample, SandboxId};
+use scheduler::{RunEnd, RunSample, SandboxId};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
@@ -39,9 +39,9 @@ impl<B: Backend> Worker<B> {
 
 impl<B: Backend> State<B> {
     /// To be called just before the scheduler is told that the run in this sandbox has finished.
-    pub fn note_run_cpu(&mut self, id: SandboxId, now: lease::Time) {
+    pub fn note_run_cpu(&mut self, id: SandboxId, end: RunEnd, now: lease::Time) {
         let cpu_time = || self.entries[&id].monitor.as_ref().map(Monitor::cpu_time).unwrap_or_default();
-        self.scheduler.note_run_cpu(id, cpu_time, now);
+        self.scheduler.note_run_cpu(id, cpu_time, end, now);
     }
 }
 

@@ -7,6 +7,8 @@ use lease::Time;
 use lease::table::Table;
 use model::TenantId;
 
+use super::costs::approach;
+use super::load::Load;
 use super::tuning::*;
 
 #[derive(Clone, Debug, Default)]
@@ -27,10 +29,9 @@ pub struct Cores {
 struct Tenant {
     used: f64,
     quota: Option<f64>,
-    /// How many of its threads are taken to be runnable. Each run's part is a multiple of a power of two, so the sum is exact.
-    load: f64,
-    /// The part of `load` that samples have shown.
-    seen: f64,
+    load: Load,
+    /// The mean seconds of CPU of its last few sampled runs, of any version.
+    usual_s: f64,
     pressed_until: Time,
     /// When its cores would have done the hidden work of all the runs that have begun.
     paced_until: Time,
@@ -68,21 +69,29 @@ impl Cores {
         share.max(self.capacity - self.used + tenant.used).min(tenant.quota.unwrap_or(f64::INFINITY))
     }
 
-    pub fn load_of(&self, tenant: TenantId) -> f64 {
-        self.tenants.get(&tenant).map_or(0.0, |tenant| tenant.load)
+    pub fn load_of(&self, tenant: TenantId) -> Load {
+        self.tenants.get(&tenant).map_or(Load::NONE, |tenant| tenant.load)
     }
 
-    pub fn add_load(&mut self, tenant: TenantId, load: f64, seen: f64) {
+    pub fn replace_load(&mut self, tenant: TenantId, before: Load, after: Load) {
         let tenant = self.tenants.entry(tenant).or_default();
         self.busy_tenants -= u32::from(tenant.is_busy());
-        tenant.load += load;
-        tenant.seen += seen;
+        tenant.load.replace(before, after);
         self.busy_tenants += u32::from(tenant.is_busy());
+    }
+
+    pub fn note_end(&mut self, tenant: TenantId, cpu_s: f64) {
+        approach(&mut self.tenants.entry(tenant).or_default().usual_s, cpu_s);
+    }
+
+    /// The seconds of CPU that a run is taken to need, if nothing is known of its version.
+    pub fn guess_s(&self, tenant: TenantId) -> f64 {
+        self.tenants.get(&tenant).map_or(0.0, |tenant| tenant.usual_s.min(MAX_GUESS_S))
     }
 
     /// One of the tenant's runs has been seen to want a core.
     pub fn note_runnable(&mut self, id: TenantId, now: Time) {
-        if self.tenants[&id].seen >= self.of(id) * PRESSED_ABOVE {
+        if self.tenants[&id].load.seen >= self.of(id) * PRESSED_ABOVE {
             self.press(id, now + PRESSED_FOR);
         }
     }
@@ -98,7 +107,7 @@ impl Cores {
     /// A run begins that is expected to need so many seconds of CPU after a sleep.
     pub fn pace(&mut self, id: TenantId, hidden_s: f64, now: Time) {
         let each_s = hidden_s / self.of(id);
-        let backlog = (each_s * self.load_of(id) / PACED_BACKLOG_S).min(1.0);
+        let backlog = (each_s * self.load_of(id).all / PACED_BACKLOG_S).min(1.0);
         let time = Duration::from_secs_f64(each_s / (FASTEST_PACE - backlog * (FASTEST_PACE - SLOWEST_PACE)));
         let paced_until = &mut self.tenants.entry(id).or_default().paced_until;
         *paced_until = now.max(*paced_until) + time;
@@ -130,12 +139,15 @@ impl Cores {
 
     /// Whether it matters just now which of its runs are runnable.
     pub fn is_near_limit(&self, id: TenantId) -> bool {
-        self.tenants.get(&id).is_some_and(|it| it.load.max(it.used) >= self.of(id) * PRESSED_ABOVE)
+        self.tenants.get(&id).is_some_and(|it| it.load.all.max(it.used) >= self.of(id) * PRESSED_ABOVE)
     }
 
     pub fn prune(&mut self, now: Time) {
         self.tenants.retain(|_, it| {
-            it.load > 0.0 || it.used > 0.0 || it.quota.is_some() || now < it.pressed_until.max(it.paced_until)
+            it.load.all > 0.0
+                || it.used > 0.0
+                || it.quota.is_some()
+                || now < it.pressed_until.max(it.paced_until)
         });
     }
 
@@ -148,6 +160,6 @@ impl Cores {
 
 impl Tenant {
     fn is_busy(&self) -> bool {
-        self.load >= 0.5
+        self.load.all >= 0.5
     }
 }

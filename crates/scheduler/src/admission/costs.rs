@@ -15,6 +15,11 @@ pub struct Costs {
     later_runs: MeanCost,
     /// The mean seconds of CPU that a run used after it had been seen asleep.
     after_sleep_s: f64,
+    /// The mean seconds of CPU of the last few runs that ended. Unlike the above, long ones that are under way don't move it.
+    usual_s: Option<f64>,
+    /// For how long they slept.
+    asleep_s: f64,
+    first_end: Option<Time>,
     measured_at: Time,
 }
 
@@ -32,6 +37,9 @@ impl Default for Costs {
             first_runs: MeanCost::default(),
             later_runs: MeanCost::default(),
             after_sleep_s: 0.0,
+            usual_s: None,
+            asleep_s: 0.0,
+            first_end: None,
             measured_at: Time(0),
         }
     }
@@ -55,13 +63,46 @@ impl Costs {
 
     /// The seconds of CPU of a run in a sandbox that has run before, or zero if that is not known.
     pub fn settled_s(&self) -> f64 {
-        self.later_runs.mean_s()
+        // Runs that time out, or come seldom, may all be first runs.
+        let has_no_second_runs =
+            self.first_end.is_some_and(|end| self.measured_at - end >= SECOND_RUN_WITHIN);
+        if has_no_second_runs { self.mean_s() } else { self.later_runs.mean_s() }
     }
 
     /// For how long a run would compute if it had the cores to itself, or zero if that is not known.
     pub fn unhindered_s(&self) -> f64 {
-        let runs = if self.later_runs.runs > 0.0 { self.later_runs } else { self.first_runs };
-        runs.mean_s() / self.width
+        self.mean_s() / self.width
+    }
+
+    /// The higher of the two estimates of that, for where too low a one would make runs time out.
+    pub fn longest_s(&self) -> f64 {
+        self.mean_s().max(self.usual_s.unwrap_or(0.0)) / self.width
+    }
+
+    /// For how long its next run would compute, if that is like those that have ended lately.
+    pub fn usual_s(&self) -> Option<f64> {
+        let under_way_s = Some(self.unhindered_s()).filter(|&seconds| seconds > 0.0);
+        self.usual_s.map(|usual_s| usual_s / self.width).or(under_way_s)
+    }
+
+    /// How long a run would take if it had the cores to itself.
+    pub fn needed_s(&self) -> f64 {
+        self.asleep_s + self.longest_s()
+    }
+
+    fn mean_s(&self) -> f64 {
+        if self.later_runs.runs > 0.0 { self.later_runs } else { self.first_runs }.mean_s()
+    }
+
+    /// Whether a run that has used so many seconds of CPU is unlike the others, so that nothing says when it will end.
+    pub fn is_outlier(&self, cpu_s: f64) -> bool {
+        cpu_s >= self.usual_s.map_or(MAX_DELAY_S, |usual_s| MIN_OUTLIER_S.max(OUTLIER_FACTOR * usual_s))
+    }
+
+    pub fn note_end(&mut self, cpu_s: f64, asleep_s: f64, now: Time) {
+        self.first_end.get_or_insert(now);
+        approach(&mut self.asleep_s, asleep_s);
+        approach(self.usual_s.get_or_insert(cpu_s), cpu_s);
     }
 
     /// The seconds of CPU for which a run is paced, because they may come when it has stopped counting as load.
@@ -89,14 +130,15 @@ impl Costs {
         mean.runs = (mean.runs + runs) * kept;
     }
 
-    pub fn note_cpu_after_sleep(&mut self, cpu_s: f64) {
+    pub fn note_cpu_after_sleep(&mut self, cpu_s: f64, was_cut_short: bool) {
+        let cpu_s = if was_cut_short { (2.0 * cpu_s).max(self.after_sleep_s) } else { cpu_s };
         approach(&mut self.after_sleep_s, cpu_s);
     }
 
     /// A version that is refused for its cost would otherwise never get to show that it has become cheaper.
     pub fn forget_if_old(&mut self, now: Time) {
         if now - self.measured_at >= COST_MEMORY {
-            *self = Self { weight: self.weight, measured_at: now, ..Self::default() };
+            *self = Self { weight: self.weight, usual_s: self.usual_s, measured_at: now, ..Self::default() };
         }
     }
 }
@@ -108,7 +150,7 @@ impl MeanCost {
 }
 
 /// Moves a moving average. It reaches zero, since arithmetic on the tiniest numbers is slow.
-fn approach(average: &mut f64, sample: f64) {
+pub fn approach(average: &mut f64, sample: f64) {
     const NEGLIGIBLE: f64 = 1e-6;
     let moved = *average + (sample - *average) * GAIN;
     *average = if moved < NEGLIGIBLE { 0.0 } else { moved };

@@ -7,6 +7,7 @@
 
 mod cores;
 mod costs;
+mod load;
 mod samples;
 mod tuning;
 
@@ -20,6 +21,7 @@ use costs::Costs;
 use lease::Time;
 use lease::table::Table;
 use lease::tuning::queue_timeout;
+use load::Load;
 use model::{TenantId, Version, VersionId};
 use protocol::CoreQueue;
 use samples::Tracked;
@@ -57,8 +59,7 @@ struct Lane {
     tenant: TenantId,
     timeout: Duration,
     costs: Costs,
-    /// How many of its threads are taken to be runnable.
-    load: f64,
+    load: Load,
     /// With when each was held. Synchronous invokes come before events. Each has a seat, which bounds the queue.
     held: VecDeque<(Ready, Time)>,
     sandboxes: u32,
@@ -80,15 +81,19 @@ impl Admission {
         if is_event {
             return may_begin && lane.held.is_empty();
         }
-        waiting == 0 && may_begin || waiting < self.places(lane, lane.patience(now), now)
+        let is_stuck = lane
+            .held
+            .front()
+            .is_some_and(|&(_, since)| now - since.max(lane.last_began) >= lane.stuck_after());
+        waiting == 0 && may_begin || !is_stuck && waiting < self.places(lane, lane.patience(now), now)
     }
 
     /// Begins the run and returns true, or else holds it.
     pub fn enter(&mut self, version: VersionId, run: Ready, now: Time) -> bool {
         let Some(lane) = self.lanes.get(&version) else { return true };
         let place = lane.held.partition_point(|(other, _)| other.is_event <= run.is_event);
-        if place == 0 && self.may_begin(lane, run.is_event, now) {
-            self.begin(run.sandbox, now);
+        if place == 0 && self.may_begin(lane, run.is_event, now) && !self.is_too_late(lane, &run, now) {
+            self.begin(run.sandbox, run.is_event, now);
             return true;
         }
         self.lane(version).held.insert(place, (run, now));
@@ -100,11 +105,13 @@ impl Admission {
     pub fn release(&mut self, now: Time) -> Option<Ready> {
         let firsts = self.holding.iter().map(|id| (*id, &self.lanes[id], self.lanes[id].held[0]));
         let (version, ..) = firsts
-            .filter(|(_, lane, (run, _))| self.may_begin(lane, run.is_event, now))
-            .min_by_key(|(_, lane, (run, since))| (run.is_event, lane.load as u32, *since))?;
+            .filter(|(_, lane, (run, _))| {
+                self.may_begin(lane, run.is_event, now) && !self.is_too_late(lane, run, now)
+            })
+            .min_by_key(|(_, lane, (run, since))| (run.is_event, lane.load.all as u32, *since))?;
         let (mut run, since) = self.take_held(version, 0);
         run.wait.for_core = now - since;
-        self.begin(run.sandbox, now);
+        self.begin(run.sandbox, run.is_event, now);
         Some(run)
     }
 
@@ -132,7 +139,7 @@ impl Admission {
         let mut versions = self.holding.clone();
         versions.iter().for_each(|version| self.cores.note_holding(self.lanes[version].tenant, now));
         if self.cores.may_any_be_pressed(now) {
-            let is_recent = |lane: &Lane| lane.load > 0.0 || now - lane.last_began < COST_MEMORY;
+            let is_recent = |lane: &Lane| lane.load.all > 0.0 || now - lane.last_began < COST_MEMORY;
             let recent = self.lanes.iter().filter(|(_, lane)| is_recent(lane));
             versions.extend(recent.filter(|(_, it)| self.cores.is_pressed(it.tenant, now)).map(|(id, _)| id));
         }
@@ -143,16 +150,18 @@ impl Admission {
     pub fn most_waiting(&self, version: VersionId, now: Time) -> usize {
         let Some(lane) = self.pressed_lane(version, now) else { return usize::MAX };
         let places = self.places(lane, lane.burst_patience() * PATIENCE_ONCE_QUEUED, now);
-        places.max(self.may_begin(lane, false, now).into())
+        // The first may be about to begin.
+        places.max((lane.load.all > 0.0 || self.may_begin(lane, false, now)).into())
     }
 
     /// Takes out the last held run that has waited too long, or that is beyond the first `most`.
     pub fn take_hopeless(&mut self, version: VersionId, most: usize, now: Time) -> Option<Ready> {
         let lane = self.lanes.get(&version)?;
-        let is_stuck = now - lane.last_began >= STUCK_AFTER;
+        let is_stuck = now - lane.last_began >= lane.stuck_after();
         let has_waited_too_long = |&(run, since): &(Ready, Time)| {
             let (budget, waited) = (run.deadline - run.arrived, now - run.arrived);
             match run.is_event {
+                _ if self.is_too_late(lane, &run, now) => true,
                 true => now - since >= MAX_EVENT_HOLD,
                 false => {
                     is_stuck && waited >= queue_timeout(budget) || now - since >= (run.deadline - since) / 2
@@ -184,27 +193,52 @@ impl Admission {
         if is_paced && self.cores.is_ahead_of_pace(lane.tenant, now) {
             return false;
         }
-        // A function that needs little does not wait for its tenant's others.
-        if lane.load < 1.0 && lane.costs.weight() <= LIGHT_WEIGHT {
+        // A function that needs little waits neither for its tenant's others, nor for its own few long runs.
+        let own_load = if is_event { lane.load.all } else { lane.load.foreground() };
+        if own_load < 1.0 && lane.costs.weight() <= LIGHT_WEIGHT {
             return true;
         }
         let (cores, load) = (self.cores.of(lane.tenant), self.cores.load_of(lane.tenant));
-        // With more load than this, a run would be delayed by more than so many seconds.
-        let tolerable = |delay_s: f64| cores * (1.0 + delay_s / lane.costs.unhindered_s());
-        if lane.load == 0.0 {
-            return load + 1.0 <= tolerable(lane.burst_patience())
-                || load < 0.5 && cores >= MIN_CORES_FOR_ANY_RUN;
+        // With more load than this, a run of that length would be delayed by more than so many seconds.
+        let tolerable = |run_s: f64, delay_s: f64| cores * (1.0 + delay_s / run_s);
+        let usual_s = lane.costs.usual_s().unwrap_or_else(|| self.cores.guess_s(lane.tenant));
+        if own_load == 0.0 && load.all + 1.0 <= tolerable(usual_s, lane.usual_patience())
+            || load.all < 0.5 && cores >= MIN_CORES_FOR_ANY_RUN
+            || load.all + MAX_IDLE_CORES < cores && cores >= 1.0
+        {
+            return true;
+        }
+        let threads = lane.costs.weight().max(1.0);
+        if load.all + threads > tolerable(lane.costs.longest_s(), lane.longest_delay_s()) {
+            return false;
+        }
+        if is_event {
+            return load.all + threads <= cores * THREADS_PER_CORE_FOR_EVENTS;
         }
         // Runs that are paced wake in bursts. To stop for each of those would leave a gap, and so make the next.
         let paced = if is_paced { PACED_BACKLOG_S / lane.costs.hidden_s() } else { 0.0 };
-        let limit = (cores * THREADS_PER_CORE.max(paced) + 1.0).min(tolerable(lane.longest_delay_s()));
-        let limit = if is_event { limit.min(cores * THREADS_PER_CORE_FOR_EVENTS) } else { limit };
-        load + lane.costs.weight().max(1.0) <= limit || load + MAX_IDLE_CORES < cores
+        load.foreground() + load.background * BACKGROUND_WEIGHT + threads
+            <= cores * THREADS_PER_CORE.max(paced) + 1.0
+            && cores >= MIN_CORES_FOR_ANY_RUN
+    }
+
+    /// Whether its wait has left it less time than its version's runs need. Without that wait it would at least have had its chance.
+    fn is_too_late(&self, lane: &Lane, run: &Ready, now: Time) -> bool {
+        self.cores.is_pressed(lane.tenant, now)
+            && (now - run.arrived).as_secs_f64() > lane.longest_delay_s()
+            && (run.deadline - now).as_secs_f64() < lane.costs.needed_s() + lane.longest_delay_s() / 2.0
     }
 
     /// How many invokes could be in the queue, if the last were to be delayed by no more than `patience` seconds.
     fn places(&self, lane: &Lane, patience: f64, now: Time) -> usize {
         match self.queue_times(lane, now) {
+            // It has no run whose end would move its queue, and the others' runs would slow it too much.
+            _ if lane.load.all == 0.0
+                && lane.costs.hidden_s() == 0.0
+                && !self.may_begin(lane, false, now) =>
+            {
+                0
+            }
             (_, 0.0) => usize::MAX,
             (behind_runs, each) => ((patience - behind_runs) / each) as usize,
         }
@@ -212,11 +246,11 @@ impl Admission {
 
     /// In seconds, an invoke's delay is the first, plus the second for each place in the queue up to its own.
     fn queue_times(&self, lane: &Lane, now: Time) -> (f64, f64) {
-        let part = (lane.load + 1.0) / (self.cores.load_of(lane.tenant) + 1.0);
-        let (cost, width) = (lane.costs.settled_s(), lane.costs.width());
+        let part = (lane.load.all + 1.0) / (self.cores.load_of(lane.tenant).all + 1.0);
+        let (cost, width) = (lane.costs.settled_s().max(lane.costs.hidden_s()), lane.costs.width());
         let each = cost / (self.cores.of(lane.tenant) * part);
         let paced = if lane.costs.hidden_s() > 0.0 { self.cores.lead(lane.tenant, now) } else { 0.0 };
-        ((each * lane.load / width).max(paced) - cost / width, each)
+        (each * lane.load.all / width + paced - cost / width, each)
     }
 
     /// Nobody is refused on an estimate alone. The tenant must have been seen to be short of cores.
@@ -247,7 +281,7 @@ impl Lane {
             tenant: version.tenant,
             timeout: version.timeout(),
             costs: Costs::default(),
-            load: 0.0,
+            load: Load::NONE,
             held: VecDeque::new(),
             sandboxes: 0,
             last_began: now,
@@ -255,13 +289,36 @@ impl Lane {
         }
     }
 
+    fn replace_load(&mut self, cores: &mut Cores, before: Load, after: Load) {
+        if before != after {
+            self.load.replace(before, after);
+            cores.replace_load(self.tenant, before, after);
+        }
+    }
+
     /// For how many seconds an invoke may be delayed, in the queue and in the kernel together.
-    fn burst_patience(&self) -> f64 {
+    fn usual_patience(&self) -> f64 {
         MAX_DELAY_S.max(self.costs.unhindered_s()).min(self.longest_delay_s())
     }
 
+    /// A few long runs often come together by chance, though the cores suffice on average.
+    fn burst_patience(&self) -> f64 {
+        let (run_s, spare_s) = (self.costs.unhindered_s(), self.spare_s());
+        self.usual_patience().max((run_s * BURST_DELAY_IN_RUNS).min(spare_s * BURST_DELAY_PER_SPARE))
+    }
+
     fn longest_delay_s(&self) -> f64 {
-        self.timeout.as_secs_f64() * DELAY_PER_TIMEOUT
+        let timeout_s = self.timeout.as_secs_f64();
+        (self.spare_s() * DELAY_PER_SPARE)
+            .clamp(timeout_s * MIN_DELAY_PER_TIMEOUT, timeout_s * DELAY_PER_TIMEOUT)
+    }
+
+    fn stuck_after(&self) -> Duration {
+        Duration::from_secs_f64(2.0 * self.costs.usual_s().unwrap_or(0.0)).clamp(STUCK_AFTER, 2 * STUCK_AFTER)
+    }
+
+    fn spare_s(&self) -> f64 {
+        self.timeout.as_secs_f64() - self.costs.needed_s()
     }
 
     /// A long queue absorbs a burst. One that stays full only adds to everybody's wait, so it is kept short, as in CoDel.
@@ -270,7 +327,7 @@ impl Lane {
             .full
             .is_some_and(|(since, last)| last - since >= STANDING_AFTER && now - last < STANDING_AFTER);
         let short = STANDING_DELAY_S.max(STANDING_DELAY_IN_RUNS * self.costs.unhindered_s());
-        self.burst_patience().min(if is_standing { short } else { f64::INFINITY })
+        if is_standing { short.min(self.usual_patience()) } else { self.burst_patience() }
     }
 }
 

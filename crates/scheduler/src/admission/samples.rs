@@ -6,6 +6,7 @@ use lease::Time;
 use lease::table::Table;
 use model::{TenantId, Version, VersionId};
 
+use super::load::Load;
 use super::tuning::*;
 use super::{Admission, Lane};
 use crate::SandboxId;
@@ -51,11 +52,18 @@ struct Progress {
 struct Running {
     began: Time,
     sampled_at: Option<Time>,
-    /// Its part of its tenant's load.
-    load: f64,
+    /// The sandbox's, at the run's first sample.
+    first_cpu_time: Option<Duration>,
+    /// How many it is taken to have runnable.
+    threads: f64,
     /// Whether that comes from a sample.
     is_seen: bool,
+    /// See [`Load::background`].
+    is_background: bool,
     last_asleep: Option<Asleep>,
+    slept: Duration,
+    /// The CPU time of the stretches in which it was seen computing, with a sleep before and after.
+    worked_between_sleeps: Duration,
     /// It wants a core again, but has not yet used [enough](AWAKE) to count.
     is_waking: bool,
 }
@@ -99,25 +107,25 @@ impl Admission {
         }
     }
 
-    pub(super) fn begin(&mut self, id: SandboxId, now: Time) {
+    pub(super) fn begin(&mut self, id: SandboxId, is_event: bool, now: Time) {
         let Some(sandbox) = self.sandboxes.get_mut(&id) else { return };
         let lane = self.lanes.get_mut(&sandbox.version).expect("a version that has a sandbox has a lane");
         let is_pressed = self.cores.is_pressed(lane.tenant, now);
-        let load = if is_pressed { lane.costs.weight_under_pressure() } else { lane.costs.weight() };
-        let hidden_s = lane.costs.hidden_s();
-        sandbox.run = Some(Running {
+        let run = sandbox.run.insert(Running {
             began: now,
             sampled_at: None,
-            load,
+            first_cpu_time: None,
+            threads: if is_pressed { lane.costs.weight_under_pressure() } else { lane.costs.weight() },
             is_seen: false,
+            is_background: is_event,
             last_asleep: None,
+            slept: Duration::ZERO,
+            worked_between_sleeps: Duration::ZERO,
             is_waking: false,
         });
         lane.last_began = now;
-        if load > 0.0 {
-            lane.load += load;
-            self.cores.add_load(lane.tenant, load, 0.0);
-        }
+        lane.replace_load(&mut self.cores, Load::NONE, run.load());
+        let hidden_s = lane.costs.hidden_s();
         if hidden_s > 0.0 {
             self.cores.pace(lane.tenant, hidden_s, now);
         }
@@ -128,13 +136,21 @@ impl Admission {
         let Some(run) = sandbox.run.take() else { return };
         sandbox.ended_runs += 1;
         let lane = self.lanes.get_mut(&sandbox.version).expect("a version that has a sandbox has a lane");
-        if !run.is_seen && now - run.began < BRIEF {
+        lane.replace_load(&mut self.cores, run.load(), Load::NONE);
+        let took = now - run.began;
+        if !run.is_seen && took < BRIEF {
             lane.costs.note_threads(0.0);
-            lane.costs.note_cpu_after_sleep(0.0);
+            lane.costs.note_cpu_after_sleep(0.0, false);
         }
-        if run.load > 0.0 {
-            lane.load -= run.load;
-            self.cores.add_load(lane.tenant, -run.load, -run.seen_load());
+        if run.sampled_at.is_none() && took < BRIEF {
+            let took_s = took.as_secs_f64();
+            lane.costs.note_end(took_s, 0.0, now);
+            // Samples find the dear runs. One that is far cheaper counts now, by its length, or it might never.
+            if 2.0 * took_s < lane.costs.unhindered_s() {
+                lane.costs.note_cpu(took_s, 1.0, false, now);
+                sandbox.counted.cpu_time += took;
+                sandbox.counted.runs += 1.0;
+            }
         }
     }
 
@@ -144,14 +160,22 @@ impl Admission {
     }
 
     /// The sandbox's CPU time, just before its run [ends](Self::end).
-    pub fn note_final_cpu(&mut self, id: SandboxId, cpu_time: Duration, now: Time) {
+    pub fn note_final_cpu(&mut self, id: SandboxId, cpu_time: Duration, has_timed_out: bool, now: Time) {
         let Some(sandbox @ &mut Tracked { run: Some(run), .. }) = self.sandboxes.get_mut(&id) else { return };
         let lane = self.lanes.get_mut(&sandbox.version).expect("a version that has a sandbox has a lane");
+        let is_asleep = run.threads == 0.0 && !run.is_waking;
+        // It would have needed more, so like a run that is under way it is taken to be half done.
+        let was_cut_short = has_timed_out && !is_asleep;
+        let part = if was_cut_short { 0.5 } else { 1.0 };
         // A run that was only ever seen computing may have slept before that, so it shows nothing of this.
         if let Some(asleep) = run.last_asleep {
-            lane.costs.note_cpu_after_sleep(sandbox.work_since(asleep, cpu_time, now).as_secs_f64());
+            let after_sleep = run.worked_between_sleeps + sandbox.work_since(asleep, cpu_time, now);
+            lane.costs.note_cpu_after_sleep(after_sleep.as_secs_f64(), was_cut_short);
         }
-        sandbox.count(lane, cpu_time, 1.0, now);
+        sandbox.count(lane, cpu_time, part, now);
+        let slept = run.slept + if is_asleep { now - run.sampled_at.unwrap_or(now) } else { Duration::ZERO };
+        lane.costs.note_end(run.used_s(cpu_time) / part, slept.as_secs_f64(), now);
+        self.cores.note_end(lane.tenant, run.used_s(cpu_time) / part);
     }
 
     /// How long to wait before asking for [`samples_due`](Self::samples_due) again.
@@ -176,7 +200,7 @@ impl Admission {
                     earlier_runs: sandbox.ended_runs,
                 };
                 let runs = if is_urgent { &mut urgent } else { &mut others };
-                runs.push(((run.load == 0.0, run.due(is_urgent)), lane.tenant, request));
+                runs.push(((run.threads == 0.0, run.due(is_urgent)), lane.tenant, request));
             }
         }
         self.sampling.is_urgent = !urgent.is_empty() || !self.holding.is_empty();
@@ -195,14 +219,17 @@ impl Admission {
         let Some(before) = sandbox.run else { return };
         let lane = self.lanes.get_mut(&sandbox.version).expect("a version that has a sandbox has a lane");
         let mut run = Running { sampled_at: Some(now), ..before };
+        run.first_cpu_time.get_or_insert(sample.cpu_time);
         // A run that polls is often found waiting for a core, on a busy machine, and yet will hardly use it.
         let awake_for =
             run.last_asleep.map_or(AWAKE, |asleep| sample.cpu_time.saturating_sub(asleep.cpu_time));
         let threads = if awake_for >= AWAKE { sample.runnable_threads as f64 } else { 0.0 };
         if sample.runnable_threads == 0 {
             if let Some(asleep) = run.last_asleep.replace(Asleep { cpu_time: sample.cpu_time, at: now }) {
-                sandbox.work_since(asleep, sample.cpu_time, now);
+                let worked = sandbox.work_since(asleep, sample.cpu_time, now);
+                run.worked_between_sleeps += if before.threads > 0.0 { worked } else { Duration::ZERO };
             }
+            run.slept += now - before.sampled_at.unwrap_or(before.began);
         } else if threads > 0.0 {
             sandbox.count(lane, sample.cpu_time, 0.5, now);
         }
@@ -212,12 +239,12 @@ impl Admission {
                 lane.costs.note_threads(threads);
             }
             run.is_seen = true;
-            run.load = threads;
-            lane.load += run.load - before.load;
-            self.cores.add_load(lane.tenant, run.load - before.load, run.load - before.seen_load());
+            run.threads = threads;
+            run.is_background |= lane.costs.is_outlier(run.used_s(sample.cpu_time));
+            lane.replace_load(&mut self.cores, before.load(), run.load());
         }
         sandbox.run = Some(run);
-        if run.seen_load() > 0.0 {
+        if run.load().seen > 0.0 {
             self.cores.note_runnable(lane.tenant, now);
         }
     }
@@ -248,8 +275,14 @@ impl Tracked {
 }
 
 impl Running {
-    fn seen_load(&self) -> f64 {
-        if self.is_seen { self.load } else { 0.0 }
+    fn load(&self) -> Load {
+        let part = |is_in_it| if is_in_it { self.threads } else { 0.0 };
+        Load { all: self.threads, seen: part(self.is_seen), background: part(self.is_background) }
+    }
+
+    /// Since its first sample.
+    fn used_s(&self, cpu_time: Duration) -> f64 {
+        cpu_time.saturating_sub(self.first_cpu_time.unwrap_or(cpu_time)).as_secs_f64()
     }
 
     fn due(&self, is_urgent: bool) -> Time {
@@ -257,7 +290,7 @@ impl Running {
             return self.began + if is_urgent { QUICK_ROUND } else { BRIEF };
         };
         let backoff = ((last - self.began) / 4).clamp(SLOW_ROUND, MAX_SAMPLE_INTERVAL);
-        match (is_urgent, self.load > 0.0 || self.is_waking) {
+        match (is_urgent, self.threads > 0.0 || self.is_waking) {
             (true, _) if !self.is_seen => last + QUICK_ROUND,
             (true, true) => last + backoff.min(PRESSED_FOR / 3),
             _ => last + backoff,

@@ -12,6 +12,8 @@ const fn ms(milliseconds: u64) -> Duration {
 pub const THREADS_PER_CORE: f64 = 2.0;
 /// Events begin only below this, so that they take little more than synchronous invokes leave.
 pub const THREADS_PER_CORE_FOR_EVENTS: f64 = 1.25;
+/// For synchronous invokes, a thread of an event or of an outlier counts as this much of one.
+pub const BACKGROUND_WEIGHT: f64 = 0.5;
 /// Any run may begin if more of its tenant's cores than this would be idle.
 pub const MAX_IDLE_CORES: f64 = 0.2;
 /// A version whose new runs count for no more threads than this is light.
@@ -35,13 +37,19 @@ pub const PACED_BACKLOG_S: f64 = 0.4;
 /// An invoke is refused if it is expected to be delayed for this part of its timeout, or for so many seconds.
 pub const DELAY_PER_TIMEOUT: f64 = 0.25;
 pub const MAX_DELAY_S: f64 = 1.5;
+/// A run that needs most of its timeout may be delayed by only this part of the rest, or by so much of the timeout if that is more.
+pub const DELAY_PER_SPARE: f64 = 0.4;
+pub const MIN_DELAY_PER_TIMEOUT: f64 = 0.1;
+/// A burst of long runs may be delayed by this many times their length instead, or by this part of the time that they have to spare.
+pub const BURST_DELAY_IN_RUNS: f64 = 1.25;
+pub const BURST_DELAY_PER_SPARE: f64 = 0.6;
 /// One that is in the queue already stays unless its delay grows to this many times that.
 pub const PATIENCE_ONCE_QUEUED: f64 = 4.0 / 3.0;
 /// A queue that has kept filling up for this long is cut to so many seconds, or to so many runs' time if that is more.
 pub const STANDING_AFTER: Duration = ms(1000);
 pub const STANDING_DELAY_S: f64 = 0.5;
 pub const STANDING_DELAY_IN_RUNS: f64 = 4.0;
-/// A queue from which no run has begun for this long is not moving.
+/// A queue from which no run has begun for this long is not moving. If its runs are long, it takes up to twice that.
 pub const STUCK_AFTER: Duration = ms(1000);
 /// An event waits here only for the samples that may show that there is room.
 pub const MAX_EVENT_HOLD: Duration = ms(100);
@@ -59,6 +67,9 @@ pub const BRIEF: Duration = ms(40);
 pub const AWAKE: Duration = ms(2);
 /// One that uses less than this part of a core between its sleeps is only keeping watch.
 pub const TRICKLE: f64 = 0.02;
+/// An outlier has used this many times the CPU of its version's usual run, and at least so many seconds.
+pub const OUTLIER_FACTOR: f64 = 4.0;
+pub const MIN_OUTLIER_S: f64 = 0.1;
 /// What a version's run counts for before any has been sampled.
 pub const FIRST_WEIGHT: f64 = 0.5;
 /// The part that each sample has in a moving average.
@@ -66,6 +77,10 @@ pub const GAIN: f64 = 1.0 / 8.0;
 /// A version's cost is the mean of about this many runs, and is forgotten if none is sampled for this long.
 pub const COST_WINDOW: f64 = 24.0;
 pub const COST_MEMORY: Duration = ms(10_000);
+/// If no sandbox has had a second run this long after a first one ended, first runs' cost is the version's.
+pub const SECOND_RUN_WITHIN: Duration = ms(500);
+/// A version that has yet to run is taken to be like its tenant's others, but no dearer than this.
+pub const MAX_GUESS_S: f64 = 0.25;
 /// Less CPU than this after a sleep is only that of answering.
 pub const MIN_HIDDEN_S: f64 = 0.001;
 /// How often runs are sampled while any tenant is near its limit, and otherwise.
@@ -86,5 +101,6 @@ const _: () = {
     );
     // An event that is held can still have its whole timeout.
     assert!(MAX_EVENT_HOLD.as_millis() < lease::time::LEASE_SLACK.as_millis());
+    assert!(BURST_DELAY_PER_SPARE * PATIENCE_ONCE_QUEUED < 1.0);
     assert!(LIGHT_WEIGHT < FIRST_WEIGHT);
 };

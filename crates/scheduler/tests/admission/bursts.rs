@@ -1,5 +1,9 @@
 //! Many invokes at once, whose needs are not yet known or have just changed.
 
+use std::sync::Arc;
+
+use model::Version;
+
 use crate::machine::*;
 
 #[test]
@@ -89,4 +93,49 @@ fn tenants_whose_runs_never_end_keep_out_no_newcomer() {
     }
 
     assert_eq!(machine.count(&newcomer, End::Served), 10);
+}
+
+#[test]
+fn a_few_long_runs_hold_up_none_of_their_functions_brief_ones() {
+    // Twelve fill the queue, which moves again once those that began are known to be outliers.
+    for (reports, served_from) in [(5, 0.0), (12, 6.0)] {
+        let (mut machine, router) = (Machine::new(2, 1), function(0, 0, 30));
+        let pages = [steady(&router, 0.002, 20.0)];
+        machine.run_until(2.0, &pages);
+
+        machine.burst(reports, &router, computing(3.0));
+        machine.run_until(25.0, &pages);
+
+        let pages = || machine.records.iter().filter(|it| it.cpu < 1.0 && it.sent >= served_from);
+        assert!(pages().all(|it| it.end == End::Served));
+        assert!(pages().filter(|it| it.wait > 0.1).count() < pages().count() / 20);
+        assert_eq!(machine.count(&router, End::TimedOut), 0);
+    }
+}
+
+#[test]
+fn long_events_that_have_begun_leave_room_for_their_tenants_callers() {
+    let (mut machine, checkout, batch) = (Machine::new(2, 1), function(0, 0, 3), function(0, 1, 60));
+    let buyers = [steady(&checkout, 0.05, 14.0)];
+    machine.run_until(2.0, &buyers);
+
+    (0..6).for_each(|_| machine.invoke(&batch, computing(4.0), true));
+    machine.run_until(20.0, &buyers);
+
+    assert!(machine.count(&batch, End::Served) >= 2);
+    assert_eq!(machine.count(&checkout, End::Refused), 0);
+}
+
+#[test]
+fn long_runs_that_come_together_by_chance_are_served_if_they_can_finish() {
+    let (mut machine, render) = (Machine::new(2, 1), function(0, 0, 3));
+    for (count, until) in [(2, 2.0), (2, 4.0), (3, 4.2), (1, 8.0)] {
+        machine.burst(count, &render, computing(1.0));
+        machine.run_until(until, &[]);
+    }
+    assert_eq!(machine.count(&render, End::Served), 8, "{:?}", machine.records);
+}
+
+fn steady(version: &Arc<Version>, cpu_s: f64, per_s: f64) -> Traffic {
+    Traffic { version: version.clone(), handler: computing(cpu_s), per_s, during: 0.0..20.0, is_event: false }
 }

@@ -71,18 +71,22 @@ impl Flood {
         }
         machine.run_until(END + f64::from(self.timeout_s.min(10)), &traffic);
         let own: Vec<_> = machine.records.iter().filter(|it| it.version.0 < count).copied().collect();
-        (Figures::of(&own, machine.speed), machine)
+        (Figures::of(&own, machine.speed, FLOOD.start), machine)
     }
 }
 
 impl Figures {
-    pub fn of(records: &[Record], cores: f64) -> Self {
+    pub fn of(records: &[Record], cores: f64, from: f64) -> Self {
         let waits = |end| -> Vec<_> {
-            records.iter().filter(|it| FLOOD.contains(&it.sent) && it.end == end).map(|it| it.wait).collect()
+            records
+                .iter()
+                .filter(|it| (from..FLOOD.end).contains(&it.sent) && it.end == end)
+                .map(|it| it.wait)
+                .collect()
         };
         let [served, refused, timed_out] = [End::Served, End::Refused, End::TimedOut].map(waits);
         // The first seconds fill the pipeline of handlers that sleep.
-        let steady = FLOOD.start + 2.0..FLOOD.end;
+        let steady = from + 2.0..FLOOD.end;
         let useful = records.iter().filter(|it| it.end == End::Served && steady.contains(&it.ended));
         let failed = records.iter().filter(|it| it.end != End::Served);
         Self {
@@ -121,6 +125,14 @@ pub fn kinds(times: f64) -> Vec<(&'static str, Flood)> {
         ("4 threads", Flood { cores: 8, ..with(Handler { threads: 4, ..computing(1.0) }) }),
         ("20 functions", Flood { functions: 20, ..plain }),
         ("4 tenants", Flood { tenants: 4, ..plain }),
+        ("40 rare functions", Flood { functions: 40, is_sudden: true, ..with(computing(0.3)) }),
+        ("2 s on 2 cores", Flood { is_sudden: true, ..with(computing(2.0)) }),
+        (
+            "sleeps 1.5 s first",
+            Flood { is_sudden: true, ..with(Handler { sleeps_first: 1.5, ..computing(0.2) }) },
+        ),
+        ("between sleeps", with(Handler { sleeps_first: 0.5, sleeps_last: 0.5, ..computing(0.1) })),
+        ("24 tenants", Flood { tenants: 24, is_sudden: true, ..with(computing(0.2)) }),
         ("40 tenants", Flood { tenants: 40, ..plain }),
     ]
 }
@@ -129,7 +141,7 @@ pub fn kinds(times: f64) -> Vec<(&'static str, Flood)> {
 #[test]
 #[ignore = "it prints the journal's table"]
 fn print_figures() {
-    for times in [0.7, 1.0, 2.0, 10.0] {
+    for times in [0.7, 1.0, 3.0, 10.0] {
         for (name, kind) in kinds(times) {
             let (it, machine) = kind.run(1, &[]);
             println!(

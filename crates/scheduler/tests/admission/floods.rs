@@ -6,8 +6,13 @@ use crate::machine::*;
 #[test]
 fn whatever_the_handler_a_flood_is_served_as_far_as_the_cores_allow_and_no_further() {
     for (name, flood) in kinds(3.0) {
-        let (figures, _) = flood.run(1, &[]);
-        assert!(figures.goodput > 0.9 && figures.timed_out < 0.01, "{name}: {figures:?}");
+        let (_, machine) = flood.run(1, &[]);
+        // What a function that has never run will need shows only when its first runs have ended.
+        let from = FLOOD.start + if flood.is_sudden { 6.0 } else { 0.0 };
+        let figures = Figures::of(&machine.records, machine.speed, from);
+        // Runs that have no time to queue leave a core idle until the next arrives.
+        let least = if flood.handler.computes < 2.0 { 0.9 } else { 0.8 };
+        assert!(figures.goodput > least && figures.timed_out < 0.01, "{name}: {figures:?}");
     }
 }
 
@@ -62,5 +67,5 @@ fn events_take_what_callers_leave_and_no_more() {
     let (callers, machine) = flood(computing(0.1), 0.6).run(1, &[events]);
 
     assert_eq!((callers.refused, callers.timed_out, machine.count(&mail, End::TimedOut)), (0, 0.0, 0));
-    assert!(Figures::of(&machine.records, 2.0).goodput > 0.9);
+    assert!(Figures::of(&machine.records, 2.0, FLOOD.start).goodput > 0.9);
 }

@@ -289,8 +289,8 @@ impl Machine {
         let cpu_time = Duration::from_secs_f64(self.cpu_s[&id]);
         self.record(seat, end);
         self.step(|scheduler, now, out| {
-            scheduler.note_run_cpu(id, || cpu_time, now);
             let end = if end == End::TimedOut { RunEnd::TimedOut } else { RunEnd::Reusable };
+            scheduler.note_run_cpu(id, || cpu_time, end, now);
             scheduler.finish(&lease, id, end, now, out);
         });
     }
