@@ -19,6 +19,7 @@ pub struct Costs {
     usual_s: Option<f64>,
     /// For how long they slept.
     asleep_s: f64,
+    longest_sleep_s: f64,
     first_end: Option<Time>,
     measured_at: Time,
 }
@@ -39,6 +40,7 @@ impl Default for Costs {
             after_sleep_s: 0.0,
             usual_s: None,
             asleep_s: 0.0,
+            longest_sleep_s: 0.0,
             first_end: None,
             measured_at: Time(0),
         }
@@ -85,6 +87,22 @@ impl Costs {
         self.usual_s.map(|usual_s| usual_s / self.width).or(under_way_s)
     }
 
+    pub fn asleep_s(&self) -> f64 {
+        self.asleep_s
+    }
+
+    /// A run is still asleep. If the earlier ones had long been computing by now, their pace is not for runs like this.
+    pub fn note_sleep(&mut self, slept_s: f64) {
+        if slept_s > OVERSLEPT_AFTER * self.longest_sleep_s + BRIEF.as_secs_f64() {
+            self.after_sleep_s /= 2.0;
+        }
+    }
+
+    /// For how many threads an event counts until it has been sampled. Events can wait, so they get no benefit of the doubt.
+    pub fn weight_of_event(&self) -> f64 {
+        if self.usual_s.is_none() { self.weight().ceil() } else { self.weight() }
+    }
+
     /// How long a run would take if it had the cores to itself.
     pub fn needed_s(&self) -> f64 {
         self.asleep_s + self.longest_s()
@@ -102,6 +120,8 @@ impl Costs {
     pub fn note_end(&mut self, cpu_s: f64, asleep_s: f64, now: Time) {
         self.first_end.get_or_insert(now);
         approach(&mut self.asleep_s, asleep_s);
+        approach(&mut self.longest_sleep_s, 0.0);
+        self.longest_sleep_s = self.longest_sleep_s.max(asleep_s);
         approach(self.usual_s.get_or_insert(cpu_s), cpu_s);
     }
 

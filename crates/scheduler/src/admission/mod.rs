@@ -203,7 +203,7 @@ impl Admission {
         let tolerable = |run_s: f64, delay_s: f64| cores * (1.0 + delay_s / run_s);
         let usual_s = lane.costs.usual_s().unwrap_or_else(|| self.cores.guess_s(lane.tenant));
         if own_load == 0.0 && load.all + 1.0 <= tolerable(usual_s, lane.usual_patience())
-            || load.all < 0.5 && cores >= MIN_CORES_FOR_ANY_RUN
+            || load.all < 0.5 && (cores >= MIN_CORES_FOR_ANY_RUN || usual_s / cores <= lane.lone_run_s())
             || load.all + MAX_IDLE_CORES < cores && cores >= 1.0
         {
             return true;
@@ -311,6 +311,11 @@ impl Lane {
         let timeout_s = self.timeout.as_secs_f64();
         (self.spare_s() * DELAY_PER_SPARE)
             .clamp(timeout_s * MIN_DELAY_PER_TIMEOUT, timeout_s * DELAY_PER_TIMEOUT)
+    }
+
+    /// For how long a tenant's only run may need its share of the cores. Others' runs must not keep out one that can finish.
+    fn lone_run_s(&self) -> f64 {
+        (self.timeout.as_secs_f64() - self.costs.asleep_s()) * LONE_RUN_PER_TIMEOUT
     }
 
     fn stuck_after(&self) -> Duration {

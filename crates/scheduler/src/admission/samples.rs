@@ -115,7 +115,11 @@ impl Admission {
             began: now,
             sampled_at: None,
             first_cpu_time: None,
-            threads: if is_pressed { lane.costs.weight_under_pressure() } else { lane.costs.weight() },
+            threads: match (is_pressed, is_event) {
+                (true, _) => lane.costs.weight_under_pressure(),
+                (false, true) => lane.costs.weight_of_event(),
+                (false, false) => lane.costs.weight(),
+            },
             is_seen: false,
             is_background: is_event,
             last_asleep: None,
@@ -230,6 +234,7 @@ impl Admission {
                 run.worked_between_sleeps += if before.threads > 0.0 { worked } else { Duration::ZERO };
             }
             run.slept += now - before.sampled_at.unwrap_or(before.began);
+            lane.costs.note_sleep(run.slept.as_secs_f64());
         } else if threads > 0.0 {
             sandbox.count(lane, sample.cpu_time, 0.5, now);
         }

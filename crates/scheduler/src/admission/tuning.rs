@@ -20,6 +20,8 @@ pub const MAX_IDLE_CORES: f64 = 0.2;
 pub const LIGHT_WEIGHT: f64 = 0.25;
 /// A tenant that can get this much may always have one run, however dear its last ones were.
 pub const MIN_CORES_FOR_ANY_RUN: f64 = 0.3;
+/// One that gets less may have one that is expected to take this part of its timeout.
+pub const LONE_RUN_PER_TIMEOUT: f64 = 0.6;
 /// A worker counts on this part of its cores, whatever other programs take. They come and go, and a burst that is small for the
 /// machine must not be refused for them.
 pub const MIN_CAPACITY: f64 = 1.0 / 3.0;
@@ -81,6 +83,8 @@ pub const COST_MEMORY: Duration = ms(10_000);
 pub const SECOND_RUN_WITHIN: Duration = ms(500);
 /// A version that has yet to run is taken to be like its tenant's others, but no dearer than this.
 pub const MAX_GUESS_S: f64 = 0.25;
+/// A run has overslept after this many times the longest recent sleep of its version, and [`BRIEF`] more.
+pub const OVERSLEPT_AFTER: f64 = 2.0;
 /// Less CPU than this after a sleep is only that of answering.
 pub const MIN_HIDDEN_S: f64 = 0.001;
 /// How often runs are sampled while any tenant is near its limit, and otherwise.

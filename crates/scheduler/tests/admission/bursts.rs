@@ -136,6 +136,40 @@ fn long_runs_that_come_together_by_chance_are_served_if_they_can_finish() {
     assert_eq!(machine.count(&render, End::Served), 8, "{:?}", machine.records);
 }
 
+#[test]
+fn a_quiet_tenant_keeps_its_one_long_run_beside_many_that_overload_the_worker() {
+    let (mut machine, report) = (Machine::new(2, 1), function(100, 100, 15));
+    let hogs: Vec<_> = (0..8).map(|id| steady(&function(id, id, 3), 0.1, 10.0)).collect();
+
+    for second in [5.0, 10.0, 15.0, 20.0] {
+        machine.burst(1, &report, computing(0.7));
+        machine.run_until(second, &hogs);
+    }
+
+    assert_eq!(machine.count(&report, End::Served), 4);
+}
+
+#[test]
+fn runs_that_only_sleep_soon_end_the_pace_of_those_that_computed() {
+    let (mut machine, router) = (Machine::new(2, 1), function(0, 0, 10));
+    let dear = Handler { sleeps_first: 0.1, ..computing(0.5) };
+    machine.run_until(6.0, &[Traffic { handler: dear, ..steady(&router, 0.0, 3.0) }]);
+
+    machine.run_until(15.0, &[Traffic { handler: sleeping(2.0), ..steady(&router, 0.0, 40.0) }]);
+
+    assert!(machine.records.iter().all(|it| it.sent < 7.5 || it.end == End::Served));
+}
+
+#[test]
+fn no_more_events_of_a_new_function_begin_than_there_are_cores() {
+    let (mut machine, render) = (Machine::new(2, 1), function(0, 0, 3));
+    (0..12).for_each(|_| machine.invoke(&render, computing(2.0), true));
+
+    machine.run_until(4.0, &[]);
+
+    assert_eq!((machine.count(&render, End::Served), machine.count(&render, End::Refused)), (2, 10));
+}
+
 fn steady(version: &Arc<Version>, cpu_s: f64, per_s: f64) -> Traffic {
     Traffic { version: version.clone(), handler: computing(cpu_s), per_s, during: 0.0..20.0, is_event: false }
 }

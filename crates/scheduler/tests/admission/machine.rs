@@ -322,7 +322,11 @@ impl Machine {
             self.quotas.remove(&tenant);
             self.quotas.extend(quota.map(|quota| (tenant, quota)));
         }
-        self.scheduler.set_cpu(&self.controller.reading());
+        // As the real sampler does.
+        let mut reading = self.controller.reading();
+        let used: f64 = reading.tenants.iter().map(|tenant| tenant.used).sum();
+        reading.idle = reading.idle.min(self.cores - used).max(0.0);
+        self.scheduler.set_cpu(&reading);
         self.step(|scheduler, now, out| scheduler.tick(Duration::ZERO, now, out));
     }
 
