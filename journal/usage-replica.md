@@ -31,6 +31,26 @@ A snapshot on the worker's disk has the merged batch as it then was. If that is 
 
 Nothing here knows of rows except the merge, so a delivery path that logs and usage share can keep it: numbered batches that never change, a replica that holds bytes, and a set of ranges of serials.
 
+## Cost
+
+CPU for each run in the lab's `history --stretch 0.2`, with release builds of 0.4.0 and of the first version of the replica, alternately, on two cores of a machine at a load of 35 to 55. Usage was exact in every run.
+
+| | 0.4.0 | With the replica |
+|---|---|---|
+| **A million runs a second in one worker,** `--scale 0.15 --rate 1000000`, in ns | | |
+| Counting | 561, 599, 595 | 439, 482, 501 |
+| The reporter | 72, 76, 73 | 236, 270, 275 |
+| Control nodes | 71, 70, 73 | 99, 119, 130 |
+| **330 a second, as on a region's host,** `--scale 0.01 --rate 330`, in µs | | |
+| Counting | 2.7, 2.9, 2.7 | 2.7, 2.6, 3.0 |
+| The reporter | 11, 11, 11 | 26, 22, 24 |
+| Control nodes, with all else that they do | 81, 92, 88 | 127, 94, 106 |
+
+The first case goes from 0.74 to 0.87 µs in all. By arithmetic its rows overflow the replica's room, so only some of them were copied.
+
+The second shows the real price, which is for each message and not for each run: about 0.4% of a core on a busy worker. The control nodes' figure is noisy, and includes the replica of the lab's other worker. It suggests 0.3% of a core for each worker,
+and so some ten cores for 3,000 of them, which was not measured. A control node serves all replicas on one thread, so a region of that size needs more threads or nodes. Sending these parts in the message that already carries the logs' replica would remove most of that cost.
+
 ## Wrong guesses
 
 A model that tested the first version on a real cluster found three losses, each in an outage of the bucket.
