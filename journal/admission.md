@@ -75,8 +75,8 @@ Each was found in the model or by a tester, and most now have a test in `crates/
 | A pace and a hard limit combine | Each stop left a gap one sleep later: 62% goodput | A looser limit gave 84%, and a pace that slows gradually 100% |
 | Runnable means hungry | By reasoning: on a starved machine, a handler that polls is mostly runnable | After a sleep it counts only once it has used 2 ms |
 | A queue in order is fair | Five runs of 3 s made 155 of 265 brief ones of the same function fail | Outliers count half, and one run may pass them: 3 of 265 |
-| A run that timed out shows its cost | It shows too little. A sleep of 1.5 s and then 0.2 s of CPU gave 13% goodput | It counts as half done, and sleep counts against the timeout: 60% |
-| Many busy tenants should all be held back | A quiet one beside eight was refused a run that had ample time, and a stale pace refused sleepers on an idle worker | A lone run that can finish begins, and a run that oversleeps halves the pace. Tried only in the model |
+| A run that timed out shows its cost | It shows too little. A sleep of 1.5 s and then 0.2 s of CPU gave 13% goodput | It counts as half done, and sleep counts against the timeout: 60% in one run, and 43% in another |
+| Many busy tenants should all be held back | A quiet one beside eight was refused a run that had ample time, and a stale pace refused sleepers on an idle worker | A lone run that can finish begins, and a run that oversleeps halves the pace. In one run each, 4 of 4 were served, and 18 of 482 refused in place of 214 |
 | Small neighbours need room for their bursts | A sale's quota stayed at 1.1 of 2 cores | They count with their mean: no quota, and 15.3 buyers a second against 15.5 alone |
 
 In a full sale, workers that lost half of their CPU kept half of an equal share, because their event loops were not late. A worker now adds stolen time and the length of the kernel's run queue to the
@@ -85,6 +85,7 @@ delay that it reports. **That has only unit tests.**
 ## What remains
 
 - The first wave of a function that has never run is admitted blind, if it sleeps first or needs most of its timeout. In the model that is up to 59% of those who began in 20 s.
+- Eight tenants that overloaded two cores together left a quarter of them idle, in one run. We suspect their quotas.
 - With dozens of tenants or rare functions overloading two cores, refusals take over a second and served invokes up to 2.7 s.
 - In one run on a machine so busy that the peak was a quarter of the usual one, goodput was 53 to 90%, and served buyers waited up to 2.8 s.
 - A tenant's stampede of dear starts on a machine with several workers was not worked on. The untried idea is idle priority for a tenant that fills a worker, in place of a quota.
