@@ -82,7 +82,7 @@ test-rust: build target/release/etcd target/release/nats-server ## Run the other
 
 # Each test has a cluster of some twenty processes, so a worker for every core would only slow them all.
 test-cluster: build $(VENV)/installed test-servers previous-release ## Run tests/ against real clusters; ARGS go to pytest
-	$(VENV)/bin/pytest -n auto --maxprocesses 10 --durations 20 $(ARGS)
+	$(VENV)/bin/pytest -n auto --maxprocesses 14 --durations 20 $(ARGS)
 
 # It judges deadlines, so nothing may run beside it. This seed's faults begin by killing a worker and an owner.
 test-audit: ## Run the short audit with one minute of faults, if this machine can

@@ -70,3 +70,7 @@ Machines were sampled four times a second, so times in seconds are that coarse. 
 3. **No machine is busy.** Disk and sending are negligible on workers, and starts are off the path of all but Node's slowest buyers. Cheaper starts would save machines, and hardly any wait.
 
 This took 62 core-hours.
+
+## With admission
+
+**The question.** Workers now [admit runs by their cores](admission.md), and report crowded or stolen ones. Does the full sale, which fits, still refuse nobody when some machines lose half of their CPU, and do those get less of it?

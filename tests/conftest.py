@@ -20,6 +20,9 @@ from harness.cluster import SHARED_TENANTS
 from harness.garage import running_garage
 from harness.stalls import stalling
 
+# Their tests take minutes, and by their names would begin when the other processes have nothing left to do.
+SLOWEST_FILES = {"test_lab.py", "test_terraform.py", "test_upgrades.py"}
+
 
 def pytest_addoption(parser):
     parser.addoption("--stalls", action="store_true", help="pause nodes at random, as a busy machine does")
@@ -41,8 +44,7 @@ def pytest_runtestloop(session):
 
 
 def pytest_collection_modifyitems(items):
-    """These take minutes, and by their name they would begin when the other processes have nothing left to do."""
-    items.sort(key=lambda item: item.path.name != "test_upgrades.py")
+    items.sort(key=lambda item: item.path.name not in SLOWEST_FILES)
 
 
 def pytest_runtest_logreport(report):

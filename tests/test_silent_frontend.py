@@ -5,7 +5,7 @@ from signal import SIGCONT, SIGSTOP
 
 import pytest
 from harness import BINARY, INVOKE, eventually, returning, zip_of
-from harness.cluster import is_ready
+from harness.cluster import is_ready, previous_release
 from harness.relay import relay
 
 CALLER = """
@@ -77,9 +77,8 @@ handler = lambda *_: [it.invoke(FunctionName="mail", InvocationType="{kind}")["S
         is_whole.set()
 
 
-def test_calls_go_on_when_a_frontend_without_heartbeats_is_upgraded(own_cluster):
-    older = {"binary": BINARY.with_name("lanternfish-lab"), "env": {"LANTERNFISH_LAB_PROTOCOL": "10"}}
-    cluster = own_cluster("--workers", 1, "--partitions", 1, "--frontends", 1, **older)
+def test_calls_go_on_when_a_frontend_of_the_previous_release_is_upgraded(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1, "--frontends", 1, binary=previous_release())
     cluster.binary = BINARY
 
     def upgrade(name):

@@ -8,6 +8,6 @@
 
 **Fix:** Each connection goes by its own version. One to an old front-end has no watch, and a watch that finds an old front-end, as after a rollback, dials on.
 
-**Test:** `test_calls_go_on_when_a_frontend_without_heartbeats_is_upgraded`.
+**Test:** `test_calls_go_on_when_a_frontend_of_the_previous_release_is_upgraded`.
 
 **Cost:** A worker's first connection to a front-end waits for two handshakes in turn.

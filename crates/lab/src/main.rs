@@ -90,11 +90,7 @@ async fn run(command: Command) -> Result<ExitCode> {
     }
 }
 
-/// For tests of upgrades: the next release, or one that speaks only an older protocol.
+/// For tests of upgrades: the next release.
 fn pretended_release() -> Option<model::Release> {
-    if std::env::var_os(lab::scenarios::NEXT_RELEASE_VARIABLE).is_some() {
-        return Some(model::Release::successor());
-    }
-    let protocol = model::ProtocolVersion(std::env::var("LANTERNFISH_LAB_PROTOCOL").ok()?.parse().ok()?);
-    Some(model::Release { number: format!("{}+older", env!("CARGO_PKG_VERSION")), protocol })
+    std::env::var_os(lab::scenarios::NEXT_RELEASE_VARIABLE).map(|_| model::Release::successor())
 }
