@@ -85,12 +85,18 @@ def test_a_failure_does_not_wait_out_a_window_that_its_batch_did_not_need(tenant
     eventually(lambda: numbers(tenant).count(0) >= 2)
 
 
-def test_a_key_that_may_not_shorten_that_wait_shows_no_problem(tenant, brokers):
+@pytest.mark.parametrize(("size", "window"), [(1, 300), (10, 1)], ids=["full early", "gathered late"])
+def test_a_key_that_may_not_set_the_visibility_before_a_run_shows_no_problem(tenant, brokers, size, window):
+    tenant.client.update_function_configuration(FunctionName="mail", Timeout=60)
     queue = brokers.queue(VisibilityTimeout=60)
     queue.send([{"n": 0}])
 
-    with brokers.sqs_proxy(lambda operation: "Visibility" in operation and 403) as access:
-        uuid = connect(tenant, queue.source, BatchSize=1, MaximumBatchingWindowInSeconds=300, **access)
+    def refusal(operation):
+        time.sleep(operation == "ReceiveMessage")
+        return "Visibility" in operation and 403
+
+    with brokers.sqs_proxy(refusal) as access:
+        uuid = connect(tenant, queue.source, BatchSize=size, MaximumBatchingWindowInSeconds=window, **access)
 
         eventually(queue.is_drained)
         assert "Visibility" not in (triggers(tenant)[uuid]["last_error"] or "")

@@ -280,20 +280,20 @@ impl Lane {
         (alike.len(), alike.into_iter().min_by_key(|it| it.runs()).cloned().unwrap_or_default())
     }
 
-    /// The last change before the handler has the receipts.
+    /// The last change before the handler has the receipts. The key may not allow it, and a run can do without. So it is neither
+    /// tried again nor reported.
     async fn hide_for_run(&mut self) {
         let left = self.time_hidden();
         let Some(time) = self.queue.visibility().before_run(left).filter(|_| !left.is_zero()) else { return };
-        if time > left {
-            return self.extend(time).await;
-        }
-        // This only brings failures back sooner, and the key may not allow it. So it is neither tried again nor reported.
-        self.hidden_until = Instant::now() + time;
+        let until = Instant::now() + time;
+        self.hidden_until = self.hidden_until.min(until);
         for some in handles(self.pending.ids()).chunks(AT_ONCE) {
-            if self.call(some, Change::Hide(time)).await.is_err() {
-                break;
+            let results = self.call(some, Change::Hide(time)).await;
+            if !results.is_ok_and(|it| it.failed.is_none_or(|failed| failed.is_empty())) {
+                return;
             }
         }
+        self.hidden_until = until;
     }
 
     async fn give_back_all(&mut self) {
