@@ -48,6 +48,8 @@ pub struct MemoryDecision {
     max_overshoot: u64,
     /// They wait for memory that a neighbour must give up.
     owed: Vec<TenantId>,
+    /// They hold more than a small tenant's part, so there are only a few.
+    large: Vec<TenantId>,
     pub starved: Option<TenantId>,
     /// What a neighbour must give up in one step, if the starved tenant is owed memory. It covers all that are.
     pub owed_bytes: u64,
@@ -77,6 +79,10 @@ impl MemoryDecision {
         self.credits.get(&tenant).copied().unwrap_or(0)
     }
 
+    pub fn is_small(&self, tenant: TenantId) -> bool {
+        !self.large.contains(&tenant)
+    }
+
     /// Whether a tenant that is so far above its grant must be frozen. One that is owed memory is, where another would be killed.
     pub fn must_freeze(&self, tenant: TenantId, overshoot: u64) -> bool {
         overshoot > self.max_overshoot && self.owed.contains(&tenant)
@@ -88,6 +94,8 @@ pub struct MemoryController {
     tenants: BTreeMap<TenantId, History>,
     max_overshoot: u64,
     victims_lead: f64,
+    /// How much longer the kernel is told of a victim. That takes a while, and a worker that was full soon is again.
+    names_victim_for: Duration,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -163,6 +171,8 @@ impl MemoryController {
         }
         let (debtor, owed_up_to) = find_debtor(samples, &large, total).unzip();
         let is_near_oom = available < part(total, NEAR_OOM);
+        self.names_victim_for =
+            if is_near_oom { PEAK_LIFETIME } else { self.names_victim_for.saturating_sub(elapsed) };
         let credits =
             divide_credit(samples, &grants, debtor, total, part(total, self.victims_lead), is_near_oom);
         let owed_up_to = owed_up_to.unwrap_or_default();
@@ -173,10 +183,11 @@ impl MemoryController {
             false => 0,
         };
         MemoryDecision {
-            oom_victim: debtor.filter(|_| is_near_oom || !credits.is_empty()),
+            oom_victim: debtor.filter(|_| !self.names_victim_for.is_zero() || !credits.is_empty()),
             credits,
             owed_up_to,
             owed,
+            large: large.iter().map(|it| it.tenant).collect(),
             owed_bytes,
             max_overshoot: self.max_overshoot.max(MIN_STEP),
             grants: changes.into_iter().map(|(it, grant)| (it.tenant, *grant)).collect(),

@@ -318,3 +318,11 @@ fn an_idle_tenant_beside_a_hog_has_credit_with_which_to_wake() {
     assert_eq!(worker.rounds(50, &[300, 0]).credit_of(TenantId(1)), 0, "its grant has slack enough");
     assert_eq!(worker.rounds(50, &[2000, 0]).credit_of(TenantId(1)), 16 * MB);
 }
+
+#[test]
+fn the_kernel_keeps_its_victim_for_a_while_after_the_worker_was_full() {
+    let mut worker = Worker::with_limits(&[1000; 2]);
+    worker.rounds(50, &[880, 10]);
+    assert_eq!(worker.rounds(500, &[400, 10]).oom_victim, Some(TenantId(0)));
+    assert_eq!(worker.rounds(600, &[400, 10]).oom_victim, None);
+}

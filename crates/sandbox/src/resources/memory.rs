@@ -106,7 +106,11 @@ impl MemorySharing {
         status.unassigned.store(decision.unassigned, Relaxed);
         self.oom_victim.set(decision.oom_victim.map(|id| &tenants[&id].cgroup));
         let is_backed = self.oom_victim.is_known_to_kernel();
-        let credit_of = |id| if is_backed { decision.credit_of(id) } else { 0 };
+        // The victim before this one was large too, and so must give way to any small tenant.
+        let backs_small = self.oom_victim.is_any_known_to_kernel();
+        let credit_of = |id| {
+            if is_backed || (backs_small && decision.is_small(id)) { decision.credit_of(id) } else { 0 }
+        };
         // Credit rises before a grant falls, and falls after a grant has risen.
         tenants.iter().for_each(|(&id, it)| it.cgroup.set_credit(credit_of(id).max(it.cgroup.credit())));
         for &(id, grant) in &decision.grants {

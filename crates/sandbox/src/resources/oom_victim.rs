@@ -41,6 +41,11 @@ impl OomVictim {
         self.visited.lock().expect("nothing panics while holding it").ptr_eq(&self.last)
     }
 
+    /// Whether it or the one before it has. Tenants that are alike take turns as the victim, many times a second.
+    pub fn is_any_known_to_kernel(&self) -> bool {
+        self.visited.lock().expect("nothing panics while holding it").strong_count() > 0
+    }
+
     pub fn set(&mut self, tenant: Option<&Arc<OwnedCgroup>>) {
         let tenant = tenant.map(Arc::downgrade).unwrap_or_default();
         if !tenant.ptr_eq(&self.last) {
