@@ -20,4 +20,7 @@ Open for cgroup v1, where a tenant meets its hard limit: beyond its share, or on
 | Memory is [taken back at once](neighbours_init_starves_for_memory.md), and a small tenant has credit beside any large one | 1, 1 |
 | An idle tenant has 16 MB of credit. It had 1 MB of slack, and met its limit as it woke | 0, 0 |
 
+With three hogs, or with other small tenants' inits at the same moment, 13 and 7 of 32 still ran again. A log of each refusal showed a credit of zero: it was withdrawn whenever the kernel's victim changed, until the new one's processes had been marked.
+A small tenant's credit now stays while any large tenant is marked, and one stays marked for 10 s after the worker was full. None of 32 then ran again, in one run of each.
+
 **Test:** `test_a_handlers_own_error_stands_though_it_has_waited_for_memory`, expected to fail with cgroup v1. `test_a_neighbours_own_error_stands_though_it_has_waited_for_a_hogs_memory` has what is fixed.

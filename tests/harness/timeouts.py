@@ -25,7 +25,7 @@ MARGIN_S = 0.02
 # Those two trips lie this near to the call's two ends.
 MOMENT_S = 0.15
 # A wait for a core is the platform's fault while a worker's sandboxes use this part of its cores.
-CROWDED_ABOVE = 0.25
+CROWDED_ABOVE, MAX_OWN_CORES = 0.25, 1.5
 
 
 def scenes(cluster, needs_platform=False):
@@ -65,7 +65,8 @@ class Scene:
         if "it had waited for a core" in str(result):
             used = max((cpu_seconds(it) - before for it, before in used_before.items()), default=0)
             cores = len(os.sched_getaffinity(0)) / len(self.cluster.nodes("worker"))
-            if used >= (ended - began) * cores * CROWDED_ABOVE:
+            # The run's own CPU is part of that, and must never be enough.
+            if used >= (ended - began) * max(cores * CROWDED_ABOVE, MAX_OWN_CORES):
                 self.spoiled_by = f"a worker's sandboxes used {used:.1f} s of CPU"
         if refusal and not self.spoiled_by:
             raise refusal
