@@ -52,7 +52,7 @@ def test_a_range_that_could_not_be_read_has_no_figures_and_is_soon_read_again(wa
     watched.get_by_label("Time range").select_option(label="Last 3 months")
 
     expect(watched.get_by_role("alert")).to_contain_text("can't be reached")
-    expect(figures_of(watched)).to_have_text(["–"] * 4, timeout=5000)
+    expect(figures_of(watched)).to_have_text(["–"] * 4)
     watched.context.set_offline(False)
     # Its usual refresh takes 13 minutes.
     expect(figures_of(watched)).to_have_text(["1", "0", "0", "1"])

@@ -515,6 +515,24 @@ def test_a_typescript_project_that_is_split_means_the_same(tenant, cli, folder, 
     assert cli("invoke")["result"] == due
 
 
+def test_in_separate_parts_a_name_from_common_js_keeps_its_first_value_as_on_node(tenant, cli, folder):
+    handler = (
+        "import old, { count, bump } from './old.cjs'; import './a.js'; import 'settings'\n"
+        "export const handler = async () => (bump(), [count, old.count])"
+    )
+    write(folder / "settings", {"package.json": {"name": "settings", "version": "1.0.0"}, "index.js": ""})
+    write(folder, {"package.json": {"type": "module", "dependencies": {"settings": "file:settings"}}})
+    old = {"old.cjs": "exports.count = 0; exports.bump = () => exports.count++"}
+    plain = {"package.json": {"type": "module"}, "node_modules/settings/index.js": ""}
+    write(folder.parent / "plain", old | plain | {"index.js": handler, "a.js": "import './index.js'"})
+    script = "import('./index.js').then((it) => it.handler()).then((it) => console.log(JSON.stringify(it)))"
+    on_node = json.loads(run("node", "-e", script, cwd=folder.parent / "plain").stdout)
+
+    deploy_typescript(tenant, folder, old | {"index.ts": handler, "a.ts": "import './index.js'"})
+
+    assert cli("invoke")["result"] == on_node == [0, 1]
+
+
 def test_typescript_that_cannot_run_in_order_is_refused(tenant, folder):
     write(folder, {"package.json": {"type": "module"}})
     handler = "import './a'; import 'settings'; export const handler = () => require('./b')"
