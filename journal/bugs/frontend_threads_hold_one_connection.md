@@ -13,4 +13,6 @@ If a thread would still have under 100 connections, fewer threads start, with a 
 
 **Not chosen:** Refusing to start would stop a rolling upgrade on a machine that can serve well with fewer threads.
 
+**Checked** with `--cases bare --stretch 0.1 --scale 0.1 --rate 1000 --set frontend_threads=32`, on three cores with 20,000 files, once each: 0.4.0 had 5,496 violations in 12,800 invokes, and the fix none.
+
 **Test:** `tests/test_frontend_files.py`, both of whose cases lose connections with 0.4.0, and the unit tests of `descriptors.rs`.
