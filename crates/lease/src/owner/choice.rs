@@ -2,7 +2,8 @@
 //!
 //! An invoke gets an idle sandbox if there is one, else a start that is already under way, else a new start. A new
 //! start goes to the best of a few hosts ("the power of d choices"), by how soon it is expected to be ready there.
-//! Hosts on which the version's invokes wait for cores come after all others, and get none while their queues are full.
+//! Hosts on which the version's invokes wait for cores get none while their queues are full. Until then they come after
+//! other hosts' idle sandboxes, and if they are at most half of the hosts, also after other hosts' empty seats.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -32,7 +33,7 @@ impl Owner {
         let is_allowed = self.allowed_hosts(resolved.claim.pool(), spread, context);
         let is_trusted = self.preferred_hosts(caller, acquire, context);
         let hosts = self.hosts_in(spread, acquire.seed);
-        let among = |fit: &dyn Fn(MemberIndex) -> bool| {
+        let among = |fit: &dyn Fn(MemberIndex) -> bool, may_start: &dyn Fn(MemberIndex) -> bool| {
             let has_headroom = |index| self.has_headroom(index, resolved.claim.tenant);
             // Others could not count on such a seat anyway, so leasing it takes nothing from them.
             let is_exempt = |id| {
@@ -46,7 +47,7 @@ impl Owner {
                 self.cold_seat(
                     resolved,
                     hosts.clone(),
-                    &|index| fit(index) && has_headroom(index),
+                    &|index| may_start(index) && fit(index) && has_headroom(index),
                     context.now,
                 )
             })
@@ -54,12 +55,17 @@ impl Owner {
         let queues = self.core_queues.of(resolved.version.id);
         let queue_at = |index| queues.and_then(|queues| queues.at(index));
         let is_open = |index| queue_at(index).is_none_or(|queue| !queue.is_full) && is_allowed(index);
-        let without_queue =
-            among(&|index| queue_at(index).is_none() && is_allowed(index) && is_trusted(index));
+        // A start costs far more CPU than a run. If most hosts have queues, starts that dodged them would crowd the rest in turn.
+        let are_queues_rare = queues.is_none_or(|queues| 2 * queues.hosts() <= self.ring.len());
+        let is_worth_a_start = |index| queues.is_none() || are_queues_rare && !self.seats.is_full(index);
+        let without_queue = among(
+            &|index| queue_at(index).is_none() && is_allowed(index) && is_trusted(index),
+            &is_worth_a_start,
+        );
         let trusted = without_queue
-            .or_else(|| queues.and_then(|_| among(&|index| is_open(index) && is_trusted(index))));
+            .or_else(|| queues.and_then(|_| among(&|index| is_open(index) && is_trusted(index), &|_| true)));
         // A host that callers complain of is chosen last, but chosen (rule 7).
-        match trusted.or_else(|| among(&|index| !is_trusted(index) && is_open(index))) {
+        match trusted.or_else(|| among(&|index| !is_trusted(index) && is_open(index), &|_| true)) {
             Some(id) => Ok(id),
             None if !hosts.clone().any(is_allowed) => Err(Denial::NotNow),
             None if self.lacks_cores(resolved.version.id) => Err(Denial::Because(InvokeError::OutOfCapacity)),

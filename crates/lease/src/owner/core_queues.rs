@@ -47,6 +47,11 @@ impl Queues {
         self.0.get(&host).map(|(queue, _)| queue)
     }
 
+    /// How many hosts have one.
+    pub fn hosts(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn is_any_full(&self) -> bool {
         self.0.values().any(|(queue, _)| queue.is_full)
     }
