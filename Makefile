@@ -36,13 +36,13 @@ dist: build ## Make one archive for machines that have no compiler
 	@scripts/dist
 
 # Each of the first goals leaves most cores idle for minutes. Debian's packages come before, as apt takes a lock.
-# The crates' tests run one program at a time, so they fit beside the clusters'. A stage that fails keeps no later one from running.
+# The last two judge deadlines, so each runs alone (journal/test-time.md). A stage that fails keeps no later one from running.
 test: ## Install what the tests need, and run them all
 	@scripts/need --install python3 venv node npm mvn $$(cat tests/programs.txt)
 	@mkdir -p target && rm -f target/stages.txt
 	@status=0; \
 		$(STAGES) STAGE_FLAGS=--jobs=3 $(addprefix stage-,build test-proofs lint test-binaries test-servers previous-release) || status=1; \
-		$(STAGES) STAGE_FLAGS=--assume-old=build stage-test-rust stage-test-cluster || status=1; \
+		$(STAGES) --output-sync=none --jobs 1 STAGE_FLAGS=--assume-old=build stage-test-rust stage-test-cluster || status=1; \
 		cat target/stages.txt; exit $$status
 
 stage-%:

@@ -84,6 +84,8 @@ delay that it reports. **That has only unit tests.**
 
 ## What remains
 
+- A tester's warm bursts of 150, each 25 ms of CPU around a sleep of 1 s, had 200 of 450 refused on two cores. 0.4.0 served them all, with waits of up to 1.6 s. It is not fixed. The tester suspects that the hidden cost is counted twice.
+- The same tester sent 16 runs of 0.5 s with a timeout of 60 s. Ten were refused, as the bound of 2 s on a wait demands, where 0.4.0 served all in 4 s.
 - The first wave of a function that has never run is admitted blind, if it sleeps first or needs most of its timeout. In the model that is up to 59% of those who began in 20 s.
 - Eight tenants that overloaded two cores together left a quarter of them idle, in one run. We suspect their quotas.
 - With dozens of tenants or rare functions overloading two cores, refusals take over a second and served invokes up to 2.7 s.

@@ -21,7 +21,7 @@ from harness.garage import running_garage
 from harness.stalls import stalling
 
 # Their tests take minutes, and by their names would begin when the other processes have nothing left to do.
-SLOWEST_FILES = {"test_lab.py", "test_terraform.py", "test_upgrades.py"}
+SLOWEST_FILES = {"test_terraform.py", "test_upgrades.py"}
 
 
 def pytest_addoption(parser):

@@ -204,7 +204,7 @@ pub struct Settings {
     pub event_write_mb_per_s: u64,
     /// How fast one tenant's events are started, so that a backlog can't crowd out other work.
     pub events_per_tenant_per_s: u32,
-    /// The wait before an event's first retry. The second waits twice as long.
+    /// The wait before an event's first retry. The second waits twice as long. Up to a tenth is added at random.
     pub event_retry_ms: u64,
     /// How long a log line is kept, unless its group has a retention.
     pub log_retention_hours: u32,
