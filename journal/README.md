@@ -143,6 +143,7 @@ gone from the tree; where it was built, its file names the commit.
 - [audit](audit.md): failing real machines without commanding them, and where the outside check was itself wrong.
 - [long-audit](long-audit.md): faults of over a minute and half-alive nodes, and why a planted violation was once missed.
 - [random-damage](random-damage.md): twenty seeds of random damage to the NATS stores' disks, and to etcd's.
+- [test-time](test-time.md): where the tests' time goes, and why their stages do not overlap.
 - [flaky-tests](flaky-tests.md): finding the tests that depend on luck, by pausing nodes under them.
 - [emulated-runs](emulated-runs.md): testing cgroup v2 in an emulator with a slow clock, the kernel that locked up, and each run's failures.
 - [fuzzing](fuzzing.md): each parser, what is asserted of it, and for how long it ran.

@@ -80,10 +80,11 @@ Each was found in the model or by a tester, and most now have a test in `crates/
 | Small neighbours need room for their bursts | A sale's quota stayed at 1.1 of 2 cores | They count with their mean: no quota, and 15.3 buyers a second against 15.5 alone |
 
 In a full sale, workers that lost half of their CPU kept half of an equal share, because their event loops were not late. A worker now adds stolen time and the length of the kernel's run queue to the
-delay that it reports. **That has only unit tests.**
+delay that it reports. [On many machines](where-time-goes.md#with-admission) the slowest then got far fewer starts.
 
 ## What remains
 
+- **The full Node sale is [three to four times slower](where-time-goes.md#with-admission) than with 0.4.0,** since workers hold runs while cores idle. One attempt failed.
 - A tester's warm bursts of 150, each 25 ms of CPU around a sleep of 1 s, had 200 of 450 refused on two cores. 0.4.0 served them all, with waits of up to 1.6 s. It is not fixed. The tester suspects that the hidden cost is counted twice.
 - The same tester sent 16 runs of 0.5 s with a timeout of 60 s. Ten were refused, as the bound of 2 s on a wait demands, where 0.4.0 served all in 4 s.
 - The first wave of a function that has never run is admitted blind, if it sleeps first or needs most of its timeout. In the model that is up to 59% of those who began in 20 s.

@@ -74,3 +74,32 @@ This took 62 core-hours.
 ## With admission
 
 **The question.** Workers now [admit runs by their cores](admission.md), and report crowded or stolen ones. Does the full sale, which fits, still refuse nobody when some machines lose half of their CPU, and do those get less of it?
+
+Two more clusters of that layout each ran 0.4.0 and the new build, with `--sales 2 --then node`, in opposite orders. The first build on a cluster meets memory that its virtual machines have never touched.
+**Nobody was refused or failed in any of the twelve sales, but Node's got three to four times slower.**
+
+| The ramp's p50 and p99, ms | Python 1 | Python 2 | Node | Node's first runs; sandboxes evicted |
+|---|---|---|---|---|
+| Cluster 1, first: admission | 39, 136 | 31, 108 | 84, **843** | 26,500; 19,000 |
+| Then 0.4.0 | 35, 99 | 37, 102 | 48, 273 | 22,400; 135 |
+| Cluster 2, first: 0.4.0 | 22, 110 | 95, 395 | 34, 201 | 21,300; not read |
+| Then admission, with fewer starts to dodge queues | 31, 191 | 73, 249 | 49, **848** | 26,800; 13,000 |
+
+| The two Node sales with admission | Cluster 1 | Cluster 2 |
+|---|---|---|
+| In the worker's queue, ms: the middle tenth of buyers; the slowest 1% | 17; **966** | 5; **1,204** |
+| The lease | 24; 35 | 11; 236 |
+| The runtime and the handler | 31; 310 | 27; 164 |
+| When half of the workers, 90% and the last had started a hundred, s | 2.9, 5.1, 9.4 | 2.5, 6.0, never |
+| The median worker's cores, in %: computing, of that its own process, sending, stolen, idle | 70, 12, 2, 1, 27 | 54, 10, 1, 3, 39 |
+
+Python's sales differ by less than runs do. In Node's, from the sixth second, workers held 400 to 1,200 runs for cores while **12 to 28% of their cores idled.** Held runs keep their leases, so the owner ordered more starts,
+each ten times a run's CPU. The hosts filled, and each such order evicted a sandbox, though a worker that holds runs begins no start. The worker's own process took twice the CPU that it does in 0.4.0.
+Slow workers do get less now: the least used had 4 to 26% of the median's starts, against 24 to 72%.
+
+**The attempt that failed.** Workers swung between having a queue and having none, so we blamed the owner, which preferred any start to an idle sandbox behind a queue. It now dodges a queue only into an empty seat,
+and only while at most half of the hosts have one. That changed no wait. So the cause is more likely the worker, which holds runs while cores idle.
+
+**Not tried:** letting a run begin whenever cores are measured idle; evicting only when a start begins; fewer samples. The one-machine sale with Node did not run with admission, and may show this more cheaply.
+
+These two clusters took 271 core-hours, about 75 of them idle: once waiting for a start-up script, and once for a build.

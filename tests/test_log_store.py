@@ -8,6 +8,7 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP
 from threading import Event
@@ -190,6 +191,9 @@ def test_and_while_the_bucket_is_full_or_down(own_cluster, tmp_path):
 
     try:
         with followed_diary(cluster, tmp_path / "output") as diary:
+            # A run's REPORT is stored apart. While it waits, the log is not whole at the time of that run's lines.
+            reports = partial(diary.logs.filter_log_events, **GROUP, filterPattern="REPORT")
+            eventually(lambda: 5 * len(reports()["events"]) >= len(diary.given))
             with suppress(OSError):
                 (logs / "other").write_bytes(bytes(64 * MB))
             eventually(lambda: failures() >= 4)

@@ -9,7 +9,7 @@ from pathlib import Path
 from signal import SIGCONT, SIGSTOP
 
 import pytest
-from harness import SAMPLE, Hold, eventually, known_bug, skip_unless, symptom, zip_of
+from harness import SAMPLE, Hold, eventually, known_bug, symptom, zip_of
 from harness.tenant import SANDBOX_KINDS
 
 HANDLER = """
@@ -123,7 +123,8 @@ def test_a_worker_without_root_keeps_tmp_and_memory_apart_too(own_cluster):
 
 @known_bug("worker_taints_debians_kernel")
 def test_a_worker_leaves_debians_kernel_untainted(tenant):
-    skip_unless("Debian" in os.uname().version and os.geteuid() == 0, "it takes root, and Debian's kernel")
+    if "Debian" not in os.uname().version or os.geteuid() != 0:
+        pytest.skip("it takes root, and Debian's kernel")
     deploy(tenant, "ordinary")
 
     taints, by_a_user = int(Path("/proc/sys/kernel/tainted").read_text()), 1 << 6
